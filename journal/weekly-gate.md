@@ -144,6 +144,41 @@ Two tests of forgotten merges had a model that was 7 points worse on the old cla
 
 **A year.** `ROTAMAX_WEEKS=52` runs the manual's function on a cluster while 12 classes grow to 50, in `test_weekly.py`. The 15 spoilt weeks had lost 4.4 to 5.8 points on the old classes, and were stopped. The 36 sound ones passed, of which 15 had new classes.
 
+## No slack for new classes
+
+**Problem.** The slack of 2 let eight models pass that had lost 7 points on the old classes. It was there for test rows that have fewer of the new classes than training had, and still called a third of
+those weeks worse. Both errors come from guessing a ratio that the model has recorded: its catalogue counts each class's rows.
+
+**Two meanings.** New classes that are commoner in training than in the test rows may only be newer than those rows. Or rows of old classes were filed under them. Both raise the new classes' odds, and
+both cost the old classes, so the gate asks.
+
+**Options.** On 60 weeks of `new_classes.py`'s kind, with release 0.12.0's models, and each rule added to its gate. `z` is how many standard deviations rarer the new classes are in the test rows.
+
+| Stop if the old classes' fall is beyond | Spoilt passed, of 574 | Sound departments stopped, of 60 | With half of their test rows |
+|---|---|---|---|
+| Twice what is expected (0.12.0) | 70 | 0 | 0 |
+| What is expected, scaled by the two odds | 42 | 0 | 0 |
+| What is expected | 32 | 0 | 10 |
+| That, or nothing if `z` > 3 | 21 | 0 | 22 |
+| That, or nothing if `z` > 2.5 | 19 | 0 | 22 |
+| That, or nothing if `z` > 1.96 | 17 | 1 | 22 |
+| That, or half of it if `z` > 1.96 | 24 | 0 | 18 |
+
+**Choice.** The expected loss is excused once. If the shares clearly differ it is scaled, and a fall that only the scaling explains gives status 2. `z` > 1.96 was built first. It asked about a sound week with
+25.7% against 24.4%, and would ask about any difference in millions of rows. So the shares must differ by the tolerance too, as every other change must. Class weights scale the excuse without a question, since the user gave them.
+
+## A pass needs proof
+
+**Problem.** A model passed unless the rows showed it to be worse, so fewer rows made passing easier. A fall of 11 points passed six times in ten on 25 rows.
+
+**Choice.** The rows must rule out a loss of 5 points of top-1, with 95% confidence on that side. The printed interval will not do, because it has no width if no row has changed. Tango's score test needs 52
+rows even then. Macro recall needs no proof, since one rare label would always leave it open. A tolerance above 2.5 raises the loss to twice itself, so a pipeline with few rows needs no new option.
+
+With new classes, the old classes' rows must give that proof too. At first their excuse only moved the bound. That stopped a sound split on 600 rows, because the 127 rows that were taken, and excused, still counted as
+doubt. They now count as unchanged.
+
+**Small classes.** The exemption of classes with under a tenth of the mean label's rows is gone. More rows of other classes should never excuse a loss.
+
 ## Exact rules of release 0.11.0
 
 - A class that is split off takes probability from the rest, so what the new model's own classes take is also allowed, up to 1 in

@@ -93,9 +93,12 @@ def test_the_test_rows_are_judged_here_and_on_the_nodes(
             command("evaluate", table.model, table.whole, "--by", "seller", *SPLIT, *where) == alone
         )
         assert command("compare", table.other, table.model, table.whole, *SPLIT, *where) == pair
-    # A model that has forgotten to skip a label gains nothing by it.
-    swapped = command("compare", table.model, table.other, table.whole, *SPLIT)
-    assert swapped["test"]["rows"] == alone["rows"]
+    # A label that only the old model has skipped is a new class, which hides no fall on the others.
+    swap = "compare", table.model, table.other, table.whole, *SPLIT
+    swapped = command(*swap)
+    assert swapped["test"]["rows"] == command("evaluate", table.other, table.whole, *SPLIT)["rows"]
+    assert swapped["test"]["old_classes_top1"]["old"]["value"] == alone["top1"]
+    assert command(*swap, "--shared", "--cluster", cluster) == swapped
     skipping = command("evaluate", table.other, table.whole, *FILTERS)
     assert skipping["rows"] == alone["rows"]
     first = command(

@@ -239,7 +239,7 @@ fn the_gate_does_not_pass_on_a_handful_of_rows() {
 }
 
 #[test]
-fn a_row_that_only_one_model_cannot_read_is_left_out_for_both() {
+fn a_row_that_only_one_model_cannot_read_is_wrong_for_that_model() {
     let folder = shop();
     let write = |name: &str, bad_prices: &[u64], bad_weights: &[u64]| {
         let line = |row: u64| {
@@ -259,17 +259,21 @@ fn a_row_that_only_one_model_cannot_read_is_left_out_for_both() {
         let line = format!("train clean.csv --text-column text --number-column {it} --out {it}");
         assert!(run(&line).status.success());
     }
-    for (prices, weights, bad) in
-        [(&[3][..], &[490][..], 2), (&[0, 999], &[], 2), (&[7], &[7, 998, 999], 3)]
-    {
+    // Both models are wrong on every fifth row.
+    for (prices, weights, [bad, fixed, broken]) in [
+        (&[3][..], &[490][..], [0, 1, 0]),
+        (&[0, 999], &[], [0, 1, 0]),
+        (&[7], &[7, 998, 999], [1, 0, 2]),
+    ] {
+        let most = prices.len().max(weights.len());
         write("dirty.csv", prices, weights);
         let compare =
             |most| run(&format!("compare price kilos dirty.csv --json --max-bad-rows {most}"));
-        let report: serde_json::Value = serde_json::from_slice(&compare(bad).stdout).unwrap();
+        let report: serde_json::Value = serde_json::from_slice(&compare(most).stdout).unwrap();
         let figures =
             ["rows", "bad_rows", "fixed_rows", "broken_rows"].map(|it| &report["test"][it]);
-        assert_eq!(figures.map(|it| it.as_u64().unwrap()), [1000 - bad, bad, 0, 0]);
-        assert_eq!(compare(bad - 1).status.code(), Some(2));
+        assert_eq!(figures.map(|it| it.as_u64().unwrap()), [1000 - bad, bad, fixed, broken]);
+        assert_eq!(compare(most - 1).status.code(), Some(2));
     }
 }
 

@@ -1,19 +1,14 @@
 //! A model's answers to rows that have labels.
 
+use std::sync::Arc;
+
 use rotamax_base::Result;
 use rotamax_features::{Catalogue, UnseenValues};
 use rotamax_sources::{LabelMap, RowId, ValueCounts};
 
 use crate::{
-    Batch, Batches, Partial, Query, Scorer,
-    renaming::{RenamedClasses, joint_loss},
-    score_all_classes,
-    scorer::row_bytes,
+    Batch, Batches, ClassSet, Partial, Query, Scorer, renaming::RenamedClasses, score_all_classes,
 };
-
-/// A row is scored once for each class that the old map has merged with its label, if there are at most this
-/// many. Otherwise it is asked once for the scores of all classes.
-const MOST_CLASSES_IN_TURN: usize = 16;
 
 /// A model's answer to one row.
 #[derive(Debug)]
@@ -30,11 +25,17 @@ pub struct Answer {
     pub(crate) segments: Vec<String>,
     /// The row's features and their values.
     pub(crate) nonzeros: Vec<(u32, f32)>,
-    /// The other classes that a label map has merged into the label, each with its loss.
-    merged: Vec<(u32, f64)>,
-    /// The further classes of [`RenamedClasses::under_old_map`], each with its loss. The last may also
-    /// stand for others that are not among the best.
-    merged_by_old_map: Vec<(u32, f64)>,
+    /// All the classes of the label, if a label map has merged several into it.
+    merged: Option<Merged>,
+    /// The same for those of [`RenamedClasses::under_old_map`].
+    merged_by_old_map: Option<Merged>,
+}
+
+/// Classes that count as one, and `−ln p` of them all.
+#[derive(Debug)]
+struct Merged {
+    classes: Arc<ClassSet>,
+    loss: f64,
 }
 
 impl Answer {
@@ -47,42 +48,28 @@ impl Answer {
             partial,
             segments: Vec::new(),
             nonzeros: Vec::new(),
-            merged: Vec::new(),
-            merged_by_old_map: Vec::new(),
+            merged: None,
+            merged_by_old_map: None,
         }
     }
 
     /// Returns the answer as it would be judged if the `dropped` renames of a comparison still held.
     pub(crate) fn under_old_map(mut self, dropped: &LabelMap) -> Self {
         self.label = dropped.apply(&self.label).to_owned();
-        self.class = self.class.or(self.merged_by_old_map.first().map(|it| it.0));
-        self.merged.append(&mut self.merged_by_old_map);
+        self.class = self.class.or_else(|| self.merged_by_old_map.as_ref()?.classes.first());
+        self.merged = self.merged_by_old_map.take().or(self.merged);
         self
-    }
-
-    /// Takes the losses of the ascending `classes` of the old map from the scores of `all` classes.
-    fn merge_by_old_map(&mut self, classes: &[u32], all: &Partial) {
-        let is_further = |class| !self.is_right(class) && classes.binary_search(&class).is_ok();
-        let mut further = all
-            .best()
-            .iter()
-            .filter(|it| is_further(it.class))
-            .map(|&it| (it.class, all.loss_of(it)));
-        let mut kept = Vec::from_iter(further.by_ref().take(self.partial.best().len()));
-        if let Some((_, loss)) = kept.last_mut() {
-            *loss = joint_loss(further.map(|it| it.1).chain([*loss])).expect("there is one");
-        }
-        self.merged_by_old_map = kept;
     }
 
     /// Returns `−ln p` of the row's label, if the model has it.
     pub fn loss(&self) -> Option<f64> {
-        joint_loss(self.partial.loss().into_iter().chain(self.merged.iter().map(|it| it.1)))
+        self.merged.as_ref().map(|it| it.loss).or_else(|| self.partial.loss())
     }
 
     /// Returns whether this class has the row's label.
     pub fn is_right(&self, class: u32) -> bool {
-        self.class == Some(class) || self.merged.iter().any(|it| it.0 == class)
+        self.class == Some(class)
+            || self.merged.as_ref().is_some_and(|it| it.classes.contains(class))
     }
 
     /// Returns the probability of the best class.
@@ -110,84 +97,46 @@ impl Round {
     }
 }
 
-/// The rounds that answer one batch. A query gives the loss of one class, so a row is scored again for
-/// each further class that a label map has merged into its label.
+/// The rounds that answer one batch. If a label map has merged classes into a row's label, the row is scored again
+/// with only those allowed, which gives their joint probability however many they are.
 pub(crate) struct Answering {
     top: u32,
-    rounds: usize,
-    answers: Vec<Answer>,
-    asked: Vec<FurtherClass>,
-    /// The rows that are still to be asked for all classes, and those of the round that is under way.
-    unlisted: Vec<usize>,
-    being_listed: Vec<usize>,
-    classes: u32,
-    batch_bytes: usize,
-}
-
-/// One query of a round after the first.
-struct FurtherClass {
-    row: usize,
-    class: u32,
-    /// Whether it is one of [`RenamedClasses::under_old_map`].
-    is_of_old_map: bool,
+    /// They are there once the first round has ended.
+    answers: Option<Vec<Answer>>,
+    /// The rows of the next rounds, with their classes. The first are those of the label map, and the second those
+    /// of [`RenamedClasses::under_old_map`].
+    merges: [Vec<(usize, Arc<ClassSet>)>; 2],
 }
 
 impl Answering {
-    pub fn new(
-        batch: &mut Batch,
-        renamed: &RenamedClasses,
-        top: u32,
-        classes: u32,
-        batch_bytes: usize,
-    ) -> Self {
-        for (query, label) in batch.queries.iter_mut().zip(&batch.labels) {
-            query.class = renamed.of(label).first().copied().or(query.class);
+    pub fn new(batch: &mut Batch, renamed: &RenamedClasses, top: u32) -> Self {
+        let mut merges = [Vec::new(), Vec::new()];
+        for (row, (query, label)) in batch.queries.iter_mut().zip(&batch.labels).enumerate() {
+            query.class = query.class.or_else(|| renamed.of(label)?.first());
+            let has_others = |it: &&Arc<ClassSet>| it.listed() != Some(query.class.as_slice());
+            for (rows, classes) in
+                merges.iter_mut().zip([renamed.of(label), renamed.under_old_map(label)])
+            {
+                rows.extend(classes.filter(has_others).map(|it| (row, it.clone())));
+            }
         }
-        let is_of_large_merge =
-            |row: &usize| renamed.under_old_map(&batch.labels[*row]).len() > MOST_CLASSES_IN_TURN;
-        let unlisted = (0..batch.labels.len()).filter(is_of_large_merge).collect();
-        let (answers, asked, being_listed) = Default::default();
-        Self { top, rounds: 0, answers, asked, unlisted, being_listed, classes, batch_bytes }
+        Self { top, answers: None, merges }
     }
 
-    pub fn next_round(&mut self, batch: &Batch, renamed: &RenamedClasses) -> Option<Round> {
-        if self.rounds == 0 {
+    pub fn next_round(&self, batch: &Batch) -> Option<Round> {
+        if self.answers.is_none() {
             return Some(Round { others: None, top: self.top });
         }
-        let class_of = |(row, label): (usize, &String)| {
-            let merged = renamed.of(label).get(1..).unwrap_or_default();
-            let by_old_map =
-                Some(renamed.under_old_map(label)).filter(|it| it.len() <= MOST_CLASSES_IN_TURN);
-            let class =
-                *merged.iter().chain(by_old_map.unwrap_or_default()).nth(self.rounds - 1)?;
-            Some(FurtherClass { row, class, is_of_old_map: self.rounds > merged.len() })
+        let restricted = |(row, classes): &(usize, Arc<ClassSet>)| Query {
+            allowed: Some(classes.clone()),
+            ..Query::new(None, batch.queries[*row].nonzeros.clone())
         };
-        self.asked = batch.labels.iter().enumerate().filter_map(class_of).collect();
-        if self.asked.is_empty() {
-            let rows_at_once = self.batch_bytes.div_ceil(2 * row_bytes(0, self.classes)).max(1);
-            self.being_listed =
-                self.unlisted.split_off(self.unlisted.len().saturating_sub(rows_at_once));
-            let others =
-                Vec::from_iter(self.being_listed.iter().map(|&row| batch.queries[row].clone()));
-            return (!others.is_empty())
-                .then_some(Round { others: Some(others), top: self.classes });
-        }
-        let again = |&FurtherClass { row, class, .. }: &FurtherClass| Query {
-            class: Some(class),
-            ..batch.queries[row].clone()
-        };
-        (!self.asked.is_empty())
-            .then(|| Round { others: Some(self.asked.iter().map(again).collect()), top: 1 })
+        let rows = self.merges.iter().find(|it| !it.is_empty())?;
+        Some(Round { others: Some(rows.iter().map(restricted).collect()), top: 2 })
     }
 
-    pub fn end_round(
-        &mut self,
-        partials: Vec<Partial>,
-        batch: &Batch,
-        catalogue: &Catalogue,
-        renamed: &RenamedClasses,
-    ) {
-        if self.rounds == 0 {
+    pub fn end_round(&mut self, partials: Vec<Partial>, batch: &Batch, catalogue: &Catalogue) {
+        let Some(answers) = &mut self.answers else {
             let answer = |(query, partial): (&Query, _)| {
                 Answer::new(
                     String::new(),
@@ -196,23 +145,19 @@ impl Answering {
                     partial,
                 )
             };
-            self.answers = batch.queries.iter().zip(partials).map(answer).collect();
-        } else if self.asked.is_empty() {
-            for (&row, all) in self.being_listed.iter().zip(partials) {
-                self.answers[row].merge_by_old_map(renamed.under_old_map(&batch.labels[row]), &all);
-            }
-        } else {
-            for (asked, partial) in self.asked.iter().zip(partials) {
-                let answer = &mut self.answers[asked.row];
-                let scored = partial.loss().map(|loss| (asked.class, loss));
-                if !asked.is_of_old_map {
-                    answer.merged.extend(scored);
-                } else if !answer.is_right(asked.class) {
-                    answer.merged_by_old_map.extend(scored);
-                }
-            }
+            return self.answers = Some(batch.queries.iter().zip(partials).map(answer).collect());
+        };
+        let is_of_old_map = self.merges[0].is_empty();
+        for ((row, classes), within) in
+            self.merges[usize::from(is_of_old_map)].drain(..).zip(partials)
+        {
+            let answer = &mut answers[row];
+            let loss =
+                answer.partial.loss_of_set(&within, classes.listed().is_none_or(|it| it.len() > 1));
+            let merged =
+                if is_of_old_map { &mut answer.merged_by_old_map } else { &mut answer.merged };
+            *merged = Some(Merged { classes, loss });
         }
-        self.rounds += 1;
     }
 
     /// Returns each answer with the number of its row, which counts the bad rows too. So many good
@@ -230,6 +175,7 @@ impl Answering {
             };
         numbers.zip(
             self.answers
+                .expect("the first round has ended")
                 .into_iter()
                 .zip(batch.labels)
                 .zip(batch.ids)
@@ -313,11 +259,10 @@ impl<'a> Answers<'a> {
         };
         inspect(&batch);
         self.counts.add(&batch.counts);
-        let (classes, bytes) = (self.model.catalogue().shape().classes, self.model.batch_bytes());
-        let mut answering = Answering::new(&mut batch, &self.renamed, self.top, classes, bytes);
-        while let Some(round) = answering.next_round(&batch, &self.renamed) {
+        let mut answering = Answering::new(&mut batch, &self.renamed, self.top);
+        while let Some(round) = answering.next_round(&batch) {
             let partials = score_all_classes(self.model, round.queries(&batch.queries), round.top)?;
-            answering.end_round(partials, &batch, self.model.catalogue(), &self.renamed);
+            answering.end_round(partials, &batch, self.model.catalogue());
         }
         let answers = Vec::from_iter(answering.finish(batch, self.scored_rows));
         self.scored_rows += answers.len() as u64;

@@ -4,7 +4,7 @@
 //! two reasons:
 //!
 //! - Adding the same amount to every class's score changes no probability. So a term is centred: its
-//!   mean over the classes is taken away.
+//!   mean over the other classes is taken away.
 //! - What every row has works as a second intercept. So a category, a number or a vector is compared
 //!   with its column's average cell, and a word with its absence.
 //!
@@ -31,7 +31,7 @@ const SMALLEST_CONTRIBUTION: f32 = 0.005;
 pub struct Contribution {
     /// The feature's words, column or index.
     pub feature: String,
-    /// How much more it added to this class's score than to the average class's, in natural
+    /// How much more it added to this class's score than to the average other class's, in natural
     /// logarithms of odds. A category, a number, and a feature whose values lie far from zero are
     /// measured against their usual values.
     pub contribution: f32,

@@ -1,11 +1,12 @@
 //! Lets a model be judged by the labels that its classes have after a [`LabelMap`].
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use rotamax_base::Result;
 use rotamax_features::Catalogue;
-use rotamax_kernel::{exp, ln};
 use rotamax_sources::LabelMap;
+
+use crate::ClassSet;
 
 /// Fails if a map cannot have been meant for these models. A store's passes, and so does one that any of them was
 /// trained with.
@@ -26,9 +27,9 @@ pub(crate) fn with_splits_joined(
     map: &LabelMap,
 ) -> Result<(LabelMap, Vec<String>)> {
     let renamed = [old, new].map(|it| (it, RenamedClasses::new(it, map)));
-    let [in_old, in_new] = renamed.each_ref().map(|(model, renamed)| {
-        |label: &String| model.class_of(label).is_some() || !renamed.of(label).is_empty()
-    });
+    let [in_old, in_new] = renamed
+        .each_ref()
+        .map(|(model, renamed)| |label: &String| renamed.class_of(label, model).is_some());
     let is_new = |part: &String| in_new(part) && !in_old(part);
     let (mut whole_of, mut wholes) = (BTreeMap::<&String, &String>::new(), Vec::new());
     for (whole, parts) in
@@ -60,23 +61,27 @@ pub(crate) fn dropped_renames(old: &Catalogue, map: &LabelMap) -> LabelMap {
 /// The classes of one model that each new name stands for.
 #[derive(Debug, Default)]
 pub(crate) struct RenamedClasses {
-    by_name: BTreeMap<String, Vec<u32>>,
+    by_name: BTreeMap<String, Arc<ClassSet>>,
     /// In a comparison, its [`dropped_renames`].
     dropped: LabelMap,
     /// The classes that each new name of `dropped` would stand for.
-    by_dropped_name: BTreeMap<String, Vec<u32>>,
+    by_dropped_name: BTreeMap<String, Arc<ClassSet>>,
+}
+
+fn as_sets(lists: BTreeMap<String, Vec<u32>>) -> BTreeMap<String, Arc<ClassSet>> {
+    lists.into_iter().map(|(name, it)| (name, Arc::new(ClassSet::of(it.into_iter())))).collect()
 }
 
 impl RenamedClasses {
     pub fn new(catalogue: &Catalogue, map: &LabelMap) -> Self {
         let mut by_name = BTreeMap::<_, Vec<_>>::new();
         for (class, label) in (0..).zip(catalogue.labels()) {
-            if let Some(new) = map.new_name(label) {
+            if let Some(new) = map.new_name(label).filter(|new| new != label) {
                 let own = || Vec::from_iter(catalogue.class_of(new));
                 by_name.entry(new.to_owned()).or_insert_with(own).push(class);
             }
         }
-        Self { by_name, ..Self::default() }
+        Self { by_name: as_sets(by_name), ..Self::default() }
     }
 
     /// Like [`Self::new`], for either model of a comparison with `old`.
@@ -87,22 +92,21 @@ impl RenamedClasses {
         for (class, name) in names.filter(|(_, name)| dropped.mentions(name)) {
             by_dropped_name.entry(dropped.apply(name).to_owned()).or_default().push(class);
         }
-        Self { dropped, by_dropped_name, ..Self::new(catalogue, map) }
+        Self { dropped, by_dropped_name: as_sets(by_dropped_name), ..Self::new(catalogue, map) }
     }
 
-    /// The classes that now have this label. There are none unless one of them was renamed.
-    pub fn of(&self, label: &str) -> &[u32] {
-        self.by_name.get(label).map_or(&[], Vec::as_slice)
+    /// The classes that now have this label, if any of them was renamed.
+    pub fn of(&self, label: &str) -> Option<&Arc<ClassSet>> {
+        self.by_name.get(label)
     }
 
-    /// The classes that would share this label's name if the dropped renames held. There are none unless
-    /// those mention it.
-    pub fn under_old_map(&self, label: &str) -> &[u32] {
-        self.by_dropped_name.get(self.dropped.apply(label)).map_or(&[], Vec::as_slice)
+    /// One class of the `model` that now has this label, whether or not it was renamed. That which always had it comes first.
+    pub fn class_of(&self, label: &str, model: &Catalogue) -> Option<u32> {
+        model.class_of(label).or_else(|| self.of(label)?.first())
     }
-}
 
-/// Returns the loss of a label whose probability is the sum of those of classes with these losses.
-pub(crate) fn joint_loss(losses: impl IntoIterator<Item = f64>) -> Option<f64> {
-    losses.into_iter().reduce(|a, b| (a.min(b) - ln(1.0 + exp(-(a - b).abs()))).max(0.0))
+    /// The classes that would share this label's name if the dropped renames held, if those mention it.
+    pub fn under_old_map(&self, label: &str) -> Option<&Arc<ClassSet>> {
+        self.by_dropped_name.get(self.dropped.apply(label))
+    }
 }

@@ -18,9 +18,9 @@ const FEATURES_SHOWN: usize = 12;
 /// How two models' answers differ on rows that need no labels.
 #[derive(Clone, Debug, Serialize)]
 pub struct Churn {
-    /// The rows that both models have answered.
+    /// The rows that either model has answered. If only one has, the answer has changed.
     pub rows: u64,
-    /// Rows that could not be read, and were left out under `--max-bad-rows`.
+    /// Rows that neither could read, and were left out under `--max-bad-rows`.
     pub bad_rows: u64,
     /// The share of rows whose best label changed.
     pub changed: Estimate,
@@ -80,6 +80,11 @@ impl ChangeCounts {
                 features: nonzeros.into_iter().take(20 * FEATURES_SHOWN).map(|it| it.0).collect(),
             });
         }
+    }
+
+    /// Adds a row that only one of the models can read.
+    pub fn add_answered_once(&mut self) {
+        (self.rows, self.changed) = (self.rows + 1, self.changed + 1);
     }
 
     fn keep(&mut self, example: Example) {

@@ -5,8 +5,6 @@ use super::estimate::Outcomes;
 
 /// A class can be lost only if the old model was right on this many of its rows.
 const FEWEST_RIGHT_ROWS: u64 = 10;
-/// A class is tiny, and may go, if the mean label has over this many times its test rows.
-const TINY_RATIO: u64 = 10;
 /// A class has collapsed if it keeps at most one in this many of its right answers.
 const KEPT_ONE_IN: u64 = 4;
 /// The chance that the luck of the rows alone makes any class seem to have collapsed.
@@ -25,11 +23,8 @@ pub(super) struct Fate {
 
 /// Says for each label whether its class is lost. Its recall must have fallen by more than `margin`.
 pub(super) fn lost_classes(fates: &[Fate], margin: f64) -> Vec<bool> {
-    let all_rows: u64 = fates.iter().map(|it| it.outcomes.rows).sum();
-    let is_judged = |Fate { outcomes, .. }: &&Fate| {
-        outcomes.both_right + outcomes.broken >= FEWEST_RIGHT_ROWS
-            && outcomes.rows * TINY_RATIO >= all_rows / fates.len() as u64
-    };
+    let is_judged =
+        |Fate { outcomes, .. }: &&Fate| outcomes.both_right + outcomes.broken >= FEWEST_RIGHT_ROWS;
     let level = FALSE_ALARM / fates.iter().filter(is_judged).count() as f64;
     let is_lost = |fate: &Fate| {
         let Outcomes { rows, both_right, fixed, broken } = fate.outcomes;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use rotamax_base::{Error, Result};
 use rotamax_features::Catalogue;
 use rotamax_kernel::ln;
 use rotamax_sources::LabelMap;
@@ -11,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     chance::ChanceTest,
     churn::ChangeCounts,
-    estimate::Pairs,
+    estimate::{Outcomes, Pairs},
     exchanges::{self, ExchangeSums},
     label_odds::{LabelOdds, UNITS_PER_LOSS},
     lost_features::SeenFeatures,
@@ -23,8 +22,10 @@ use crate::{Answer, CoverageCurve, evaluate::GivenClasses, segments::BySegment};
 /// All that a comparison needs to know about some rows. It adds up to the same in any order.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Counts {
-    /// The rows that were read, including those that either model could not.
+    /// The rows that were read, including those that neither model could.
     pub(super) all_rows: u64,
+    /// For each model, the rows that only the other could read.
+    pub(super) unread_rows: [u64; 2],
     pub(super) old_features: SeenFeatures,
     pub(super) top1: Pairs,
     pub(super) top5: Pairs,
@@ -50,6 +51,8 @@ pub struct Counts {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct LabelCounts {
+    /// The rows that only one model could read. All else is counted on those that both could.
+    pub(super) read_by_one: Outcomes,
     pub(super) rows: u64,
     pub(super) both_right: u64,
     pub(super) old_class: Option<u32>,
@@ -81,16 +84,26 @@ impl Counts {
         old_label != new_label
     }
 
-    /// Returns how many rows one model or the other could not read. Fails if they are over `most`.
-    pub(super) fn checked_bad_rows(&self, most: u64) -> Result<u64> {
-        let (_, bad_rows) = self.rows_and_bad_rows();
-        if bad_rows > most {
-            return Err(Error::bad_input(format!(
-                "one model or the other cannot read {bad_rows} of the rows, and at most \
-                 {most} may be left out; mend them, or pass --max-bad-rows {bad_rows}"
-            )));
-        }
-        Ok(bad_rows)
+    /// Adds a row that needs no label, and that only this `model` can read. So its answer has changed.
+    pub(super) fn add_unlabelled_of_one(&mut self, model: usize) {
+        self.unread_rows[1 - model] += 1;
+        self.changes.add_answered_once();
+    }
+
+    /// Adds a row that only this `model` can read, so that the other is wrong. `classes` are those of its label.
+    pub(super) fn add_of_one(&mut self, model: usize, answer: &Answer, classes: [Option<u32>; 2]) {
+        self.add_unlabelled_of_one(model);
+        self.curves[model].add(answer.best_probability(), answer.is_in_top(1));
+        let answers = [0, 1].map(|it| (it == model).then_some(answer));
+        let are_in_top = |top| answers.map(|it| it.is_some_and(|it| it.is_in_top(top)));
+        let ([was, is], [was_near, is_near]) = (are_in_top(1), are_in_top(5));
+        self.top1.add(was, is);
+        self.top5.add(was_near, is_near);
+        self.by_segment.add(&answer.segments, &SegmentCounts::of(answers));
+        let label = self.by_label.entry(answer.label.clone()).or_default();
+        (label.old_class, label.is_in_new_model) = (classes[0], classes[1].is_some());
+        let outcome = Outcomes { rows: 1, both_right: 0, fixed: is.into(), broken: was.into() };
+        label.read_by_one = Outcomes::sum([label.read_by_one, outcome]);
     }
 
     /// Adds a row. `is_new` says of each class of the new model whether the old one lacks it.
@@ -130,7 +143,7 @@ impl Counts {
         self.taken_rows.add([old, new], is_new, is_old_answer);
         let has_label = old.class.or(new.class).is_some();
         self.blank_rows += u64::from(has_label && !old.has_features && !new.has_features);
-        self.by_segment.add(&new.segments, &SegmentCounts::of(old, new));
+        self.by_segment.add(&new.segments, &SegmentCounts::of([Some(old), Some(new)]));
         let label = self.by_label.entry(new.label.clone()).or_default();
         label.rows += 1;
         (label.old_class, label.is_in_new_model) = (old.class, new.class.is_some());
@@ -169,6 +182,7 @@ impl Counts {
         self.unknown_label = self.unknown_label.take().into_iter().chain(other.unknown_label).min();
         self.blank_rows += other.blank_rows;
         for model in 0..2 {
+            self.unread_rows[model] += other.unread_rows[model];
             self.curves[model].merge(&other.curves[model]);
             self.chance[model].merge(&other.chance[model]);
         }
@@ -178,6 +192,7 @@ impl Counts {
             let own = self.by_label.entry(label).or_default();
             (own.rows, own.both_right) = (own.rows + more.rows, own.both_right + more.both_right);
             (own.old_class, own.is_in_new_model) = (more.old_class, more.is_in_new_model);
+            own.read_by_one = Outcomes::sum([own.read_by_one, more.read_by_one]);
             own.fixed.merge(more.fixed);
             own.odds.merge(more.odds);
             own.exchanges.merge(more.exchanges);
@@ -196,14 +211,14 @@ impl Counts {
     ///
     /// A row in which it gives those labels the share `m` costs it `−ln(1 − m)` if the row has another label.
     /// If `m` is true, that is `−(1 − m) ln(1 − m) ≤ m` on average, and `m` adds up to those labels' rows. So
-    /// this is what they did cost, up to 1 for each of their rows.
-    pub(super) fn cost_of_new_labels(&self) -> f64 {
+    /// this is what they did cost, up to 1 for each of their rows, times their [`tilt`](super::taken_rows::ClassMix::tilt).
+    pub(super) fn cost_of_new_labels(&self, tilt: f64) -> f64 {
         let new = self.by_label.values().filter(|it| it.is_in_new_model && it.old_class.is_none());
-        let most = new.map(|it| it.rows).sum::<u64>() as f64;
+        let most = tilt * new.map(|it| it.rows).sum::<u64>().max(1) as f64;
         most.min(self.lost_to_new_labels as f64 / UNITS_PER_LOSS) / self.loss.count().max(1) as f64
     }
 
-    /// Returns how many rows both models have answered, and how many others there were.
+    /// Returns how many rows either model has answered, and how many others there were.
     pub(crate) fn rows_and_bad_rows(&self) -> (u64, u64) {
         (self.changes.rows, self.all_rows - self.changes.rows)
     }
@@ -211,7 +226,7 @@ impl Counts {
     pub(crate) fn memory_bytes(&self) -> u64 {
         let label_bytes = |(label, it): (&String, &LabelCounts)| {
             let given = [&it.fixed, &it.broken, &it.both_wrong].map(GivenClasses::memory_bytes);
-            400 + label.len() as u64
+            440 + label.len() as u64
                 + it.odds.memory_bytes()
                 + it.exchanges.memory_bytes()
                 + 32 * it.surprise.len() as u64

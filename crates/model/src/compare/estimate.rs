@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::exact_sum::ExactSum;
 
 /// The normal distribution's quantile for a two-sided 95% interval.
-const Z: f64 = 1.959_963_984_540_054;
+pub(super) const Z: f64 = 1.959_963_984_540_054;
+/// The same for a bound on one side.
+pub(super) const ONE_SIDED_Z: f64 = 1.644_853_626_951_472;
 
 /// How many changed rows are imagined in the interval of a mean of shares, beside those that were seen.
 const PSEUDO_ROWS: f64 = 2.0;
@@ -52,8 +54,17 @@ pub struct Paired {
     pub(super) seen_change: Estimate,
 }
 
+/// The same figures for each of the two models.
+#[derive(Clone, Debug, Serialize)]
+pub struct OldAndNew<T> {
+    /// Those of the model that was named first.
+    pub old: T,
+    /// Those of the model that was named second.
+    pub new: T,
+}
+
 /// How two models have answered one group of rows.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Outcomes {
     pub rows: u64,
     pub both_right: u64,
@@ -71,6 +82,19 @@ impl Outcomes {
             fixed: all.fixed + it.fixed,
             broken: all.broken + it.broken,
         })
+    }
+
+    /// Whether the share of right answers has fallen by less than `loss`, with 95% confidence. This is Tango's score
+    /// test, which also holds if few rows have changed, or none.
+    pub fn rules_out_loss(&self, loss: f64) -> bool {
+        let [rows, fixed, broken] = [self.rows, self.fixed, self.broken].map(|it| it as f64);
+        // The likeliest share of broken rows, if the loss were true, is the root of a quadratic.
+        let linear = fixed + broken + (2.0 * rows - fixed + broken) * loss;
+        let constant = broken * loss * (1.0 + loss);
+        let share =
+            (linear + (linear * linear - 8.0 * rows * constant).max(0.0).sqrt()) / (4.0 * rows);
+        let variance = rows * (2.0 * share - loss * (1.0 + loss));
+        loss >= 1.0 || fixed - broken + rows * loss > ONE_SIDED_Z * variance.sqrt()
     }
 }
 
@@ -213,6 +237,25 @@ mod tests {
         };
         let covered = (0..2000).filter(covers).count();
         assert!((1860..=1940).contains(&covered), "{covered} of 2000");
+    }
+
+    #[test]
+    fn a_loss_of_five_points_is_seldom_ruled_out_if_it_is_true_and_mostly_if_it_is_not() {
+        // Only the new model is right on `fixed` rows in 100, and only the old one on `broken`.
+        let times_ruled_out = |rows: u64, fixed: u64, broken: u64| {
+            let rules_out = |&trial: &u64| {
+                let draws = || (0..rows).map(|row| hash_words(&[trial, row]) % 100);
+                let [fixed, broken] = [0..fixed, 100 - broken..100]
+                    .map(|range| draws().filter(|it| range.contains(it)).count() as u64);
+                Outcomes { rows, both_right: 0, fixed, broken }.rules_out_loss(0.05)
+            };
+            (0..2000).filter(rules_out).count()
+        };
+        for (rows, fixed) in [(0, 0), (10, 0), (25, 6), (40, 0), (100, 1), (300, 5), (3000, 5)] {
+            let times = times_ruled_out(rows, fixed, fixed + 5);
+            assert!(times <= 120, "{times} of 2000 on {rows} rows");
+        }
+        assert!(times_ruled_out(60, 0, 0) == 2000 && times_ruled_out(500, 5, 5) >= 1900);
     }
 
     /// In how many of 2,000 test sets the interval of the change in macro recall has the truth. Only

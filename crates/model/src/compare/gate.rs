@@ -12,8 +12,8 @@ pub const DEFAULT_TOLERANCE: f64 = 0.5;
 /// The log-loss that goes with one point of top-1 when a model of real text loses rows or a column.
 const LOG_LOSS_PER_POINT: f64 = 0.08;
 
-/// With fewer test rows than this, even a useless model is unlikely to be found worse.
-pub(super) const FEWEST_ROWS_TO_PASS: u64 = 10;
+/// A model passes only if the rows rule out a loss of this share of right answers, or of twice the tolerance.
+const LARGE_LOSS: f64 = 0.05;
 
 /// How far the new model may differ from the old one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -59,10 +59,23 @@ impl Limits {
         self.tolerance * if is_share { 0.01 } else { LOG_LOSS_PER_POINT }
     }
 
+    /// Returns the fall of top-1 that the rows must rule out.
+    pub(super) fn large_loss(&self) -> f64 {
+        LARGE_LOSS.max(2.0 * self.margin(true))
+    }
+
     /// Returns the limit on churn, if the share `changed` is above it.
     pub(super) fn churn_limit_under(&self, changed: f64) -> Option<f64> {
         self.max_churn.filter(|&most| changed > most)
     }
+}
+
+/// By how much each metric of a sound model may be worse, because [its new classes take rows](super::taken_rows).
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Excuses {
+    pub top1: f64,
+    pub old_classes_top1: f64,
+    pub log_loss: f64,
 }
 
 /// What the test rows show about one metric.

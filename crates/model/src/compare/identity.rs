@@ -2,7 +2,7 @@
 
 use rotamax_base::Hasher;
 use rotamax_features::Catalogue;
-use rotamax_sources::LabelMap;
+use rotamax_sources::{LabelMap, ReadOptions};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -73,22 +73,29 @@ impl Identity {
             provenance: model.provenance().clone(),
         };
         let (before, after) = (old.1.catalogue(), new.1.catalogue());
+        let identical = old.1.provenance().fingerprint == new.1.provenance().fingerprint
+            && old.1.compaction() == new.1.compaction()
+            // The fingerprints of formats 1 and 2 leave the catalogue out.
+            && before.prediction_digest() == after.prediction_digest();
         Self {
-            identical: old.1.provenance().fingerprint == new.1.provenance().fingerprint
-                && old.1.compaction() == new.1.compaction()
-                // The fingerprints of formats 1 and 2 leave the catalogue out.
-                && before.prediction_digest() == after.prediction_digest(),
+            identical,
             old: side(old),
             new: side(new),
-            differences: differences(old.1, new.1),
+            differences: differences(old.1, new.1, identical),
             classes_added: only_in(after, before, map),
             classes_gone: only_in(before, after, map),
         }
     }
 }
 
-fn differences(old: &dyn Scorer, new: &dyn Scorer) -> Vec<Difference> {
-    let pairs = inputs(old).into_iter().zip(inputs(new));
+fn differences(old: &dyn Scorer, new: &dyn Scorer, are_identical: bool) -> Vec<Difference> {
+    // Identical models may have been read from other columns, or from files with other bad rows.
+    let [before, after] = [old, new].map(|model| {
+        inputs(model)
+            .into_iter()
+            .chain(other_reading_options(model).filter(move |_| !are_identical))
+    });
+    let pairs = before.zip(after);
     let mut found: Vec<_> = pairs
         .filter(|((_, _, old), (_, _, new))| old != new)
         .map(|((input, key, old), (_, _, new))| Difference { input, key, old, new })
@@ -135,6 +142,33 @@ fn inputs(model: &dyn Scorer) -> Vec<(Input, String, Value)> {
     fixed.chain(configured).collect()
 }
 
+/// The reading options that [`inputs`] has, by themselves or as its "text features" and "columns".
+const LISTED_OPTIONS: [&str; 13] = [
+    "ngrams",
+    "char_ngrams",
+    "text_features",
+    "terms",
+    "join_text",
+    "text_column",
+    "category_column",
+    "number_column",
+    "vector_column",
+    "min_count",
+    "max_features",
+    "same_indices",
+    "label_map",
+];
+
+/// Lists every other reading option, so that a new one is never left out.
+fn other_reading_options(model: &dyn Scorer) -> impl Iterator<Item = (Input, String, Value)> {
+    let mut options = model.catalogue().options().clone();
+    (options.label_map, options.label_column) =
+        (LabelMap::default(), Some(options.label_name().into()));
+    let mut values = serde_json::to_value(options).expect("its keys are strings");
+    let keys = ReadOptions::KEYS.into_iter().filter(|key| !LISTED_OPTIONS.contains(key));
+    keys.map(move |key| (Input::Configuration, key.to_owned(), values[key].take()))
+}
+
 /// Describes the names of a matrix's columns, if it has any. There may be millions, so it gives their
 /// number and a hash.
 fn names_of(catalogue: &Catalogue) -> Option<String> {
@@ -148,6 +182,6 @@ fn names_of(catalogue: &Catalogue) -> Option<String> {
 
 fn only_in(catalogue: &Catalogue, other: &Catalogue, map: &LabelMap) -> Vec<String> {
     let renamed = RenamedClasses::new(other, map);
-    let is_absent = |label: &str| other.class_of(label).is_none() && renamed.of(label).is_empty();
+    let is_absent = |label: &str| renamed.class_of(label, other).is_none();
     catalogue.labels().iter().filter(|label| is_absent(map.apply(label))).cloned().collect()
 }

@@ -51,15 +51,16 @@ pub(super) struct SegmentCounts {
 }
 
 impl SegmentCounts {
-    pub fn of(old: &Answer, new: &Answer) -> Self {
-        let [was, is] = [old, new].map(|it| it.is_in_top(1));
+    /// Counts one row. A model that cannot read it has no answer.
+    pub fn of(answers: [Option<&Answer>; 2]) -> Self {
+        let [was, is] = answers.map(|it| it.is_some_and(|it| it.is_in_top(1)));
         Self {
             rows: 1,
             both_right: (was && is).into(),
             fixed: (is && !was).into(),
             broken: (was && !is).into(),
-            probability: [old, new]
-                .map(|it| it.loss().map_or(0, |loss| (exp(-loss) * UNITS) as u64)),
+            probability: answers
+                .map(|it| it.and_then(Answer::loss).map_or(0, |loss| (exp(-loss) * UNITS) as u64)),
         }
     }
 

@@ -5,6 +5,7 @@ mod churn;
 mod collapse;
 mod counts;
 mod estimate;
+mod evidence;
 mod exchanges;
 mod gate;
 mod html;
@@ -30,12 +31,12 @@ pub(crate) use self::pairing::Pairing;
 pub use self::{
     churn::{ChangedRow, Churn},
     counts::Counts,
-    estimate::{Estimate, Paired},
+    estimate::{Estimate, OldAndNew, Paired},
     gate::{DEFAULT_TOLERANCE, Limits},
     identity::{Difference, Identity, Input, Side},
     lost_segments::SegmentChange,
     options::CompareOptions,
-    test_set::{ClassChange, OldAndNew, TestSet},
+    test_set::{ClassChange, TestSet},
 };
 use crate::Scorer;
 
@@ -105,21 +106,23 @@ pub fn of_counts(
 ) -> Result<Comparison> {
     let catalogues = [old.1.catalogue(), new.1.catalogue()];
     let (label_map, splits) = options.label_map_for(catalogues[0], catalogues[1])?;
-    let most_bad_rows = options.reading_for(catalogues[0], catalogues[1]).max_bad_rows.unwrap_or(0);
+    let reading = options.reading_for(catalogues[0], catalogues[1]);
     let judge = |(counts, values): (Counts, [ValueCounts; 2])| {
         let models = test_set::Models {
             catalogues,
             label_map: &label_map,
             values: values.each_ref(),
             by: &options.by,
+            new_config: &new.1.provenance().config,
+            skipped: &reading.test_rows.skip_labels,
         };
-        counts.finish(&models, most_bad_rows, options.limits, options.old_data.is_empty())
+        counts.finish(&models, options.limits, options.old_data.is_empty())
     };
     let churn = |it: Counts| {
         it.changes.finish(
             catalogues,
             &label_map,
-            it.checked_bad_rows(most_bad_rows)?,
+            it.rows_and_bad_rows().1,
             options.limits.max_churn(),
         )
     };

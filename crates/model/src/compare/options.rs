@@ -50,13 +50,13 @@ impl CompareOptions {
     }
 
     /// Returns how both models read the rows. They have the same limit on bad rows, by default the `new` one's, and
-    /// leave out each label that either's training did.
+    /// leave out each label that its training did. The rows of a label that only the `old` one skipped are wrong for that.
     pub fn reading_for(&self, old: &Catalogue, new: &Catalogue) -> QueryOptions {
         let most = self.reading.max_bad_rows.or(new.options().max_bad_rows).unwrap_or(0);
         let mut reading = QueryOptions { max_bad_rows: Some(most), ..self.reading.clone() };
         reading.test_rows.split_rule = Some(old.options().split_rule.and(new.options().split_rule));
         let skipped = &mut reading.test_rows.skip_labels;
-        skipped.extend([old, new].iter().flat_map(|it| it.options().skip_labels.clone()));
+        skipped.extend_from_slice(&new.options().skip_labels);
         skipped.sort_unstable();
         skipped.dedup();
         let map = self.label_map.as_ref().unwrap_or(&new.options().label_map);

@@ -1,5 +1,5 @@
 //! Brings two models' answers to each row together. The models may read different columns, so a row
-//! that either cannot read is left out for both.
+//! may have only one answer. It is wrong for the other model, as it would be in use.
 
 use std::{collections::VecDeque, path::PathBuf};
 
@@ -7,7 +7,7 @@ use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, QueryOptions, RowReader};
 use rotamax_sources::{LabelMap, ListingRules, Part, Search, ValueCounts, list_parts_with};
 
-use super::Counts;
+use super::{Counts, taken_rows::new_classes};
 use crate::{
     Answer, Answers, Batches, EVALUATED_TOP, Scorer, is_pipe,
     renaming::{RenamedClasses, dropped_renames},
@@ -32,6 +32,7 @@ pub(crate) struct Pairing {
 struct Labels {
     /// Whether the old model lacks each class of the new one.
     is_new: Vec<bool>,
+    renamed: [RenamedClasses; 2],
     /// See [`dropped_renames`].
     dropped: LabelMap,
     /// The comparison's map with those renames.
@@ -45,17 +46,12 @@ impl Labels {
         let with_old_map = dropped.after(map);
         Self {
             is_new: new_classes(catalogues, map),
+            renamed: catalogues.map(|it| RenamedClasses::new(it, map)),
             is_new_under_old_map: new_classes(catalogues, &with_old_map),
             dropped,
             with_old_map,
         }
     }
-}
-
-fn new_classes([old, new]: [&Catalogue; 2], map: &LabelMap) -> Vec<bool> {
-    let renamed = RenamedClasses::new(old, map);
-    let names = new.labels().iter().map(|label| map.apply(label));
-    names.map(|name| old.class_of(name).is_none() && renamed.of(name).is_empty()).collect()
 }
 
 impl Pairing {
@@ -89,14 +85,17 @@ impl Pairing {
         };
         let catalogues = [old.catalogue(), new.catalogue()];
         let old_rows = match old_data {
-            [] => rows(old, &parts).numbered_for(new.catalogue())?,
+            [] => rows(old, &parts).with_id_columns(by.to_vec()).numbered_for(new.catalogue())?,
             _ => rows(old, &list_parts_with(old_data, &search)?),
         };
         let new_rows = rows(new, &parts).with_id_columns(by.to_vec());
         let mut answers =
-            [(old, old_rows.without_warnings()), (new, new_rows)].map(|(model, rows)| {
-                Answers::new(model, Batches::new(rows), EVALUATED_TOP).compared_with(catalogues[0])
-            });
+            [(old, old_rows.without_own_skipped_labels().without_warnings()), (new, new_rows)].map(
+                |(model, rows)| {
+                    Answers::new(model, Batches::new(rows), EVALUATED_TOP)
+                        .compared_with(catalogues[0])
+                },
+            );
         self.has_old_data = !old_data.is_empty();
         while let Some(model) = self.wanted() {
             let next = answers[model].next_batch(|batch| {
@@ -105,7 +104,7 @@ impl Pairing {
                 }
             })?;
             match next.is_empty() {
-                true => self.end(model),
+                true => self.end(model, catalogues, label_map)?,
                 false => self.add(model, next, catalogues, label_map)?,
             }
         }
@@ -128,15 +127,24 @@ impl Pairing {
         catalogues: [&Catalogue; 2],
         label_map: &LabelMap,
     ) -> Result<()> {
-        if !self.has_ended[1 - model] {
-            self.waiting[model].extend(answers);
-        }
-        while let [Some(&(old_row, _)), Some(&(new_row, _))] =
-            self.waiting.each_ref().map(VecDeque::front)
-        {
-            let row = old_row.min(new_row);
-            let answers = self.waiting.each_mut().map(|it| it.pop_front_if(|next| next.0 == row));
-            let [Some((_, old)), Some((_, new))] = answers else { continue };
+        self.waiting[model].extend(answers);
+        while self.wanted().is_none() {
+            let Some(row) = self.waiting.iter().filter_map(|it| Some(it.front()?.0)).min() else {
+                break;
+            };
+            let (old, new) =
+                match self.waiting.each_mut().map(|it| it.pop_front_if(|next| next.0 == row)) {
+                    [Some((_, old)), Some((_, new))] => (old, new),
+                    [Some((_, answer)), None] => {
+                        self.add_of_one(0, &answer, catalogues, label_map);
+                        continue;
+                    }
+                    [None, Some((_, answer))] => {
+                        self.add_of_one(1, &answer, catalogues, label_map);
+                        continue;
+                    }
+                    [None, None] => unreachable!("one model has the row"),
+                };
             if self.is_unlabelled {
                 self.counts
                     .add_unlabelled([(catalogues[0], &old), (catalogues[1], &new)], label_map);
@@ -163,9 +171,31 @@ impl Pairing {
         Ok(())
     }
 
+    /// Counts a row that only this `model` can read.
+    fn add_of_one(
+        &mut self,
+        model: usize,
+        answer: &Answer,
+        catalogues: [&Catalogue; 2],
+        label_map: &LabelMap,
+    ) {
+        if self.is_unlabelled {
+            return self.counts.add_unlabelled_of_one(model);
+        }
+        let labels = self.labels.get_or_insert_with(|| Labels::new(catalogues, label_map));
+        let classes = [0, 1].map(|it| labels.renamed[it].class_of(&answer.label, catalogues[it]));
+        self.counts.add_of_one(model, answer, classes);
+    }
+
     /// Notes that a model has no more rows.
-    pub fn end(&mut self, model: usize) {
-        (self.has_ended[model], self.waiting) = (true, Default::default());
+    pub fn end(
+        &mut self,
+        model: usize,
+        catalogues: [&Catalogue; 2],
+        label_map: &LabelMap,
+    ) -> Result<()> {
+        self.has_ended[model] = true;
+        self.add(model, [], catalogues, label_map)
     }
 
     /// Notes which of its features the old model has found in a batch.

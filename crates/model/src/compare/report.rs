@@ -9,7 +9,7 @@ use serde_json::Value;
 use super::{
     Churn, ClassChange, Comparison, Difference, Estimate, Identity, Input, OldAndNew, Paired,
     SegmentChange, TestSet,
-    gate::{FEWEST_ROWS_TO_PASS, Verdict},
+    gate::{Excuses, Verdict},
     test_set::UnderOldMap,
 };
 use crate::Coverage;
@@ -96,6 +96,15 @@ impl Metric {
 
 impl TestSet {
     pub(super) fn metrics(&self) -> Vec<Metric> {
+        self.metrics_with(self.excuses)
+    }
+
+    /// Whether any metric that can stop a gate would be worse, if the new classes explained only this much.
+    pub(super) fn is_worse_beyond(&self, excuses: Excuses) -> bool {
+        self.metrics_with(excuses).iter().any(|it| it.key != "top5" && it.verdict == Verdict::Worse)
+    }
+
+    fn metrics_with(&self, excuses: Excuses) -> Vec<Metric> {
         let all = [
             ("top1", "top-1", Some(self.top1), true),
             ("old_classes_top1", "top-1 of old classes", self.old_classes_top1, true),
@@ -106,12 +115,12 @@ impl TestSet {
         all.into_iter()
             .filter_map(|(key, name, paired, is_share)| {
                 let paired = paired?;
-                // These two leave out the rows that have moved to a new class, as in a split.
                 let (Estimate { low, high, .. }, margin) =
                     (paired.seen_change, self.limits.margin(is_share));
                 let is_explained = match key {
-                    "log_loss" => low <= margin + self.cost_of_new_labels,
-                    "old_classes_top1" => -high <= margin + self.excused_fall,
+                    "log_loss" => low <= margin + excuses.log_loss,
+                    "top1" => -high <= margin + excuses.top1,
+                    "old_classes_top1" => -high <= margin + excuses.old_classes_top1,
                     _ => false,
                 };
                 let verdict = match Verdict::of(paired.seen_change, is_share, margin) {
@@ -144,6 +153,9 @@ impl TestSet {
             format!("{} went from {old} to {new}, a change of {change} {interval}", metric.name)
         }));
         reasons.extend(self.collapse().into_iter().chain(self.lost_segments()));
+        if !reasons.is_empty() && self.unread_rows.new > 0 {
+            reasons.push(format!("it cannot read {} of the rows", self.unread_rows.new));
+        }
         (!reasons.is_empty()).then(|| format!("the new model is worse: {}", reasons.join("; ")))
     }
 
@@ -173,6 +185,16 @@ impl TestSet {
             "it has lost the segment where `{column}` is `{value}` (from {old_right} to {new_right} right of \
              {rows} rows){others}"
         ))
+    }
+
+    /// Returns a sentence for each model that cannot read some rows which the other can.
+    pub(super) fn notes_on_unread_rows(&self) -> impl Iterator<Item = String> {
+        let OldAndNew { old, new } = self.unread_rows;
+        [("old", old), ("new", new)].into_iter().filter(|it| it.1 > 0).map(|(side, rows)| {
+            format!(
+                "the {side} model alone cannot read {rows} of the rows, which count as wrong for it"
+            )
+        })
     }
 
     /// If any segment is too small to be judged, returns a sentence that says how many are.
@@ -272,7 +294,9 @@ impl UnderOldMap {
     /// If the new model would not pass under the old model's map, says so, and what to do.
     pub(super) fn why_in_doubt(&self) -> Option<String> {
         let (label, name) = &self.example;
-        let Some(worse) = self.test.why_worse() else { return self.test.cannot_tell.clone() };
+        let Some(worse) = self.test.why_worse() else {
+            return self.test.cannot_tell.clone().filter(|_| !self.test.lacks_rows);
+        };
         Some(format!(
             "the old model's label map renames `{label}` to `{name}`, and if that still holds, \
              {worse}; train it with that map or, if its merges were undone, give compare a \
@@ -328,17 +352,19 @@ impl Comparison {
     }
 
     /// Returns a sentence for each column in which the test rows are unlike a model's training
-    /// rows, and one if they give no verdict for a reason other than being few.
+    /// rows, one for each model that alone cannot read some, and one if they give no verdict for a reason other than being few.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         let sides =
             self.test.iter().flat_map(|it| [("old", &it.unseen.old), ("new", &it.unseen.new)]);
         let of_columns = sides.flat_map(|(side, columns)| {
             columns.iter().flat_map(|it| &it.warning).map(move |it| format!("{side} model: {it}"))
         });
-        let test =
-            self.test.iter().filter(|it| it.hides_old_model || it.rows >= FEWEST_ROWS_TO_PASS);
+        let test = self.test.iter().filter(|it| !it.lacks_rows);
         let reason = test.flat_map(|it| &it.cannot_tell);
-        of_columns.chain(reason.map(|it| format!("cannot tell which model is better: {it}")))
+        let unread = self.test.iter().flat_map(TestSet::notes_on_unread_rows);
+        of_columns
+            .chain(unread)
+            .chain(reason.map(|it| format!("cannot tell which model is better: {it}")))
     }
 }
 

@@ -3,16 +3,21 @@
 //! Top-1 over all the rows rises with every new class, which hides a fall on the old ones. But some fall is sound: a
 //! class that is split off takes rows from the rest. The new classes' own rows show how much. If the new model gives them
 //! the share `m` of such a row, and the old model's answer `p`, then `p / m` rows like it truly have that answer, and
-//! lose it. See journal/weekly-gate.md.
+//! lose it. That holds if the new classes are as common in the test rows as in training. See journal/weekly-gate.md.
 
+use rotamax_algorithm::{ClassWeight, Config};
+use rotamax_features::Catalogue;
+use rotamax_sources::{LabelMap, standard_label};
 use serde::{Deserialize, Serialize};
 
-use super::label_odds::UNITS_PER_LOSS;
-use crate::Answer;
+use super::{estimate::Z, label_odds::UNITS_PER_LOSS};
+use crate::{Answer, renaming::RenamedClasses};
 
-/// The new classes may take this many times the rows that are expected. The probabilities are only roughly true, and the
-/// test rows may have fewer rows of the new classes than the training rows.
-const SLACK: f64 = 2.0;
+/// Says for each class of the new model whether the old one lacks it.
+pub(super) fn new_classes([old, new]: [&Catalogue; 2], map: &LabelMap) -> Vec<bool> {
+    let renamed = RenamedClasses::new(old, map);
+    new.labels().iter().map(|it| renamed.class_of(map.apply(it), old).is_none()).collect()
+}
 
 /// Sums over the rows that the new model answers with a class which the old one lacks.
 #[derive(Default, Serialize, Deserialize)]
@@ -53,7 +58,101 @@ impl TakenRows {
     }
 
     /// How many of the rows that were taken a sound model may have lost.
-    pub fn excused(&self) -> f64 {
-        (SLACK * self.expected as f64 / UNITS_PER_LOSS).min(self.seen as f64)
+    pub fn excused(&self, mix: &ClassMix) -> f64 {
+        // Test rows that have few of the new classes may, by luck, have none that is in doubt.
+        let unseen = f64::from(u8::from(mix.test_rows_lack_new_classes()));
+        (mix.tilt() * (self.expected as f64 / UNITS_PER_LOSS + unseen)).min(self.seen as f64)
+    }
+}
+
+/// The rows of the new model's classes. Each pair has those that the old model knows too, and then the new ones.
+pub(super) struct ClassMix {
+    training: [f64; 2],
+    /// The training rows as the job's weights count them.
+    weighted: [f64; 2],
+    test: [f64; 2],
+    /// Shares that differ by no more than this, and the luck of the rows, count as equal.
+    margin: f64,
+}
+
+impl ClassMix {
+    /// The classes of the labels that are `skipped` in the `test` rows are left out.
+    pub fn new(
+        (catalogues, map): ([&Catalogue; 2], &LabelMap),
+        config: &Config,
+        skipped: &[String],
+        (test, margin): ([u64; 2], f64),
+    ) -> Self {
+        let (model, is_new) = (catalogues[1], new_classes(catalogues, map));
+        let stats = model.stats();
+        let total_weight: f64 = stats.classes.iter().map(|it| it.weight).sum();
+        let skipped = Vec::from_iter(skipped.iter().map(|it| standard_label(it)));
+        let (mut training, mut weighted) = ([0.0; 2], [0.0; 2]);
+        for (place, (class, label)) in stats.classes.iter().zip(model.labels()).enumerate() {
+            if skipped.contains(label) {
+                continue;
+            }
+            let earlier = stats.earlier_rows.get(place).map_or(0.0, |&rows| rows as f64);
+            let weight = match config.class_weight {
+                ClassWeight::Balanced => 1.0,
+                ClassWeight::Uniform => {
+                    earlier + class.weight / total_weight * stats.shape.rows as f64
+                }
+            };
+            let side = usize::from(is_new[place]);
+            training[side] += earlier + class.rows as f64;
+            weighted[side] += weight * config.label_weights.get(label).unwrap_or(&1.0);
+        }
+        Self { training, weighted, test: test.map(|rows| rows as f64), margin }
+    }
+
+    /// The new classes' share of the training rows, and of the test rows.
+    pub fn shares(&self) -> [f64; 2] {
+        [self.training, self.test].map(|[old, new]| new / (old + new).max(1.0))
+    }
+
+    /// Whether those shares differ by more than the margin and the luck of the rows allow.
+    fn differs(&self) -> bool {
+        let [in_training, in_test] = self.shares();
+        let luck: f64 = [self.training, self.test].iter().map(|[old, new]| 1.0 / (old + new)).sum();
+        (in_training - in_test).abs()
+            > self.margin + Z * (in_training * (1.0 - in_training) * luck).sqrt()
+    }
+
+    /// Whether the new classes are clearly rarer in the test rows than in training. That has two meanings: the test rows
+    /// are older than the classes, or training rows of old classes have been filed under new ones.
+    pub fn test_rows_lack_new_classes(&self) -> bool {
+        self.differs() && self.shares()[1] < self.shares()[0]
+    }
+
+    /// How many times higher the new classes' odds are for the model than in the test rows.
+    pub fn tilt(&self) -> f64 {
+        let odds = |[old, new]: [f64; 2]| new / old.max(f64::MIN_POSITIVE);
+        let [old_rows, new_rows] = self.test;
+        let of_rows = odds(self.training) / odds([old_rows, new_rows.max(1.0)]);
+        // Training may follow the weights only in part.
+        let of_weights = (odds(self.weighted) / odds(self.training)).max(1.0);
+        of_weights * if self.differs() { of_rows } else { 1.0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_excuse_follows_the_new_classes_share_of_the_training_rows_and_their_weights() {
+        let taken = TakenRows { seen: 900, expected: 100 * UNITS_PER_LOSS as u64 };
+        let training = [8000.0, 2000.0];
+        for (test, weighted, lacks, excused) in [
+            ([4000.0, 980.0], training, false, 100.0),
+            ([4000.0, 200.0], training, true, 505.0),
+            ([4000.0, 0.0], training, true, 900.0),
+            ([4000.0, 2000.0], training, false, 50.0),
+            ([4000.0, 1000.0], [4.0, 3.0], false, 300.0),
+        ] {
+            let mix = ClassMix { training, weighted, test, margin: 0.005 };
+            assert_eq!((mix.test_rows_lack_new_classes(), taken.excused(&mix)), (lacks, excused));
+        }
     }
 }

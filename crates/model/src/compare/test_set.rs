@@ -2,38 +2,35 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
+use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, UnseenValues};
 use rotamax_sources::{LabelMap, ValueCounts};
 use serde::Serialize;
 
 use super::{
-    chance::ChanceTest,
     churn::ChangedRow,
     collapse::{Fate, lost_classes},
     counts::{Counts, LabelCounts},
-    estimate::{Estimate, Outcomes, Paired},
-    gate::{FEWEST_ROWS_TO_PASS, Limits},
+    estimate::{Estimate, OldAndNew, Outcomes, Paired},
+    evidence::why_too_few,
+    gate::{Excuses, Limits},
     lost_features::why_old_is_hidden,
     lost_segments::{SegmentChange, segment_changes},
-    unmapped::{MOVED_LABELS, why_a_map_may_be_lost, why_a_map_may_be_missing},
+    taken_rows::ClassMix,
+    unmapped::{why_a_map_may_be_lost, why_a_map_may_be_missing},
 };
 use crate::{Coverage, CoverageCurve, renaming::dropped_renames};
-
-/// If most test rows say nothing about the models, at least this many must.
-const ENOUGH_ROWS: u64 = 200;
-/// With this many [`ChanceTest::telling_rows`], any model that is of use beats chance.
-const ENOUGH_TELLING_ROWS: u64 = 100;
-/// With fewer than this, even a good model may not.
-const FEWEST_TELLING_ROWS: u64 = 16;
 
 /// The figures of two models on the same test rows.
 #[derive(Clone, Debug, Serialize)]
 pub struct TestSet {
     /// The number of test rows.
     pub rows: u64,
-    /// Rows that could not be read, and were left out under `--max-bad-rows`.
+    /// Rows that neither model could read, and were left out under `--max-bad-rows`.
     pub bad_rows: u64,
+    /// For each model, the `rows` that only the other could read. They count as wrong for it.
+    pub unread_rows: OldAndNew<u64>,
     /// The share of rows whose label is the best answer.
     pub top1: Paired,
     /// The same for the rows whose label both models have, if others have a label that only the new one has.
@@ -67,12 +64,12 @@ pub struct TestSet {
     /// Whether the rows lack features of the old model, so that its figures are not its own.
     #[serde(skip)]
     pub(super) hides_old_model: bool,
-    /// See [`Counts::cost_of_new_labels`].
+    /// Whether the only reason for `cannot_tell` is that the rows are too few.
     #[serde(skip)]
-    pub(super) cost_of_new_labels: f64,
-    /// The fall of `old_classes_top1` that the [new classes explain](super::taken_rows).
+    pub(super) lacks_rows: bool,
+    /// What the new classes explain.
     #[serde(skip)]
-    pub(super) excused_fall: f64,
+    pub(super) excuses: Excuses,
     /// The second reading of the rows, if it is not known whether the old model's own map still holds.
     #[serde(skip)]
     pub(super) under_old_map: Option<Box<UnderOldMap>>,
@@ -107,15 +104,6 @@ pub(super) struct UnderOldMap {
     pub test: TestSet,
 }
 
-/// The same figures for each of the two models.
-#[derive(Clone, Debug, Serialize)]
-pub struct OldAndNew<T> {
-    /// Those of the model that was named first.
-    pub old: T,
-    /// Those of the model that was named second.
-    pub new: T,
-}
-
 /// How the two models do on the rows of one label.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct ClassChange {
@@ -144,83 +132,47 @@ pub(super) struct Models<'a> {
     pub values: [&'a ValueCounts; 2],
     /// See [`super::CompareOptions::by`].
     pub by: &'a [String],
+    /// How the new model was trained.
+    pub new_config: &'a Config,
+    /// The labels whose test rows were left out.
+    pub skipped: &'a [String],
 }
 
 impl Counts {
-    /// Fails if most rows could not tell any two models apart. The few that are left would find no
-    /// change, and a gate would take that for a pass.
-    fn check_evidence(&self, bad_rows: u64) -> Result<()> {
-        let (all, unknown) = (self.top1.count() + bad_rows, self.unknown_rows);
-        let useful = all - bad_rows - unknown - self.blank_rows;
-        // Data with a long tail has many new labels, but a fault is what makes most rows unreadable.
-        let are_enough = useful >= ENOUGH_ROWS && 10 * useful >= all && 2 * bad_rows <= all;
-        if 2 * useful >= all || are_enough {
-            return Ok(());
-        }
-        let unreadable = (bad_rows > 0).then(|| format!("{bad_rows} could not be read"));
-        let unknown = self.unknown_label.as_ref().map(|label| {
-            format!("{unknown} have a label that neither model has, such as `{label}`")
-        });
-        let blank = (self.blank_rows > 0)
-            .then(|| format!("{} have no feature that either model knows", self.blank_rows));
-        let reasons =
-            Vec::from_iter(unreadable.into_iter().chain(unknown).chain(blank)).join(", and ");
-        Err(Error::bad_input(format!(
-            "most of the {all} test rows say nothing about the models: {reasons}; correct those \
-             rows, or remove them"
-        )))
-    }
-
-    /// Fails if the rows are unlike the training rows, and neither model makes anything of them. Text
-    /// that is nearly all unknown still has a few known terms, so its rows are not blank.
-    fn check_understood(&self, unseen: &OldAndNew<Vec<UnseenValues>>) -> Result<()> {
-        let strange = unseen.old.iter().chain(&unseen.new).find_map(|it| it.warning.as_ref());
-        // With nearly one label no model can beat chance, and being mostly right has to do.
-        let Paired { old, new, .. } = self.top1.shares();
-        let is_understood = self.chance.iter().any(ChanceTest::beats_chance)
-            || (self.chance.iter().all(|it| it.telling_rows() < FEWEST_TELLING_ROWS)
-                && old.value.max(new.value) > 0.5);
-        match strange.filter(|_| !is_understood) {
-            None => Ok(()),
-            Some(warning) => Err(Error::bad_input(format!(
-                "the test rows say nothing about the models, because neither does better on them \
-                 than by chance: {warning}"
-            ))),
-        }
-    }
-
-    /// If the old model seems to know the classes by other labels than the rows do, says so.
-    fn why_labels_may_have_moved(&self) -> Option<String> {
-        let old = &self.chance[0];
-        (old.telling_rows() >= ENOUGH_TELLING_ROWS && old.is_sure_in_vain()).then(|| {
-            format!("the old model is sure of its answers, but does no better than by chance; {MOVED_LABELS}")
+    /// Returns the outcomes on the rows whose label both models have, and on those whose label only the new one has.
+    fn old_and_new_classes(&self) -> [Outcomes; 2] {
+        [true, false].map(|is_old| {
+            let known = self.by_label.values().filter(|it| it.is_in_new_model);
+            Outcomes::sum(
+                known.filter(|it| it.old_class.is_some() == is_old).map(LabelCounts::outcomes),
+            )
         })
     }
 
-    /// If the rows would find no model worse than another, returns a sentence that says why.
-    fn why_too_weak(&self) -> Option<String> {
-        let rows = self.top1.count();
-        if rows < FEWEST_ROWS_TO_PASS {
-            return Some(format!(
-                "a verdict needs at least {FEWEST_ROWS_TO_PASS} test rows, and there are {rows}"
-            ));
+    /// Returns what a sound model would lose to its new classes. `old_rows` have a label that both models have.
+    fn excuses(&self, mix: &ClassMix, old_rows: u64) -> Excuses {
+        let taken = self.taken_rows.excused(mix);
+        // Otherwise the new classes' own rows make up for those that they take.
+        let is_uneven = mix.test_rows_lack_new_classes();
+        Excuses {
+            top1: if is_uneven { taken / self.top1.count() as f64 } else { 0.0 },
+            old_classes_top1: taken / old_rows.max(1) as f64,
+            log_loss: self.cost_of_new_labels(mix.tilt().max(1.0)),
         }
-        let are_both_guessing = !self.chance.iter().any(ChanceTest::beats_chance)
-            && self.chance.iter().any(|it| it.telling_rows() >= ENOUGH_TELLING_ROWS);
-        are_both_guessing.then(|| {
-            "neither model does better on the test rows than by chance; check that those rows have \
-             the right columns and labels"
-                .to_owned()
-        })
     }
 
-    /// Returns [`TestSet::old_classes_top1`].
-    fn top1_of_old_classes(&self) -> Option<Paired> {
-        let known = || self.by_label.values().filter(|it| it.is_in_new_model);
-        let shared = known().filter(|it| it.old_class.is_some()).map(LabelCounts::outcomes);
-        let all = Outcomes::sum(shared);
-        let is_wanted = all.rows > 0 && known().any(|it| it.old_class.is_none());
-        is_wanted.then(|| Paired::mean_of_shares(&[all]))
+    /// If the old classes have fallen, and only a lack of the new classes' test rows could excuse that, says so.
+    fn why_new_classes_are_in_doubt(&self, test: &TestSet, mix: &ClassMix) -> Option<String> {
+        let certain = Excuses { log_loss: self.cost_of_new_labels(1.0), ..Excuses::default() };
+        let [in_training, in_test] = mix.shares().map(|share| 100.0 * share);
+        (mix.test_rows_lack_new_classes() && test.is_worse_beyond(certain)).then(|| {
+            format!(
+                "the new model does worse on the old classes, and its new classes have {in_training:.1}% of its \
+                 training rows but {in_test:.1}% of the test rows. Either training rows of old classes were \
+                 filed under new ones, or the test rows lack the new classes; correct those labels, or give \
+                 test rows that are drawn as the training rows were"
+            )
+        })
     }
 
     /// Judges the counts of [`Counts::under_old_map`], unless the user's map undoes each rename that it drops.
@@ -230,7 +182,7 @@ impl Counts {
         // The first reading reports bad rows, and rows that say nothing about the models.
         self.all_rows = self.top1.count();
         let models = Models { label_map: &dropped.after(models.label_map), ..*models };
-        let test = self.finish(&models, 0, limits, false).ok()?;
+        let test = self.finish(&models, limits, false).ok()?;
         Some(Box::new(UnderOldMap { example: (label.into(), name.into()), test }))
     }
 
@@ -238,11 +190,10 @@ impl Counts {
     pub(super) fn finish(
         mut self,
         models: &Models,
-        most_bad_rows: u64,
         limits: Limits,
         share_data: bool,
     ) -> Result<TestSet> {
-        let (bad_rows, [old, new]) = (self.checked_bad_rows(most_bad_rows)?, models.catalogues);
+        let (bad_rows, [old, new]) = (self.rows_and_bad_rows().1, models.catalogues);
         let why_hidden =
             share_data.then(|| why_old_is_hidden(old, new, &self.old_features)).flatten();
         let unseen = OldAndNew {
@@ -257,6 +208,7 @@ impl Counts {
         let classes: Vec<_> =
             self.by_label.iter().map(|(name, label)| label.change(name, models)).collect();
         let outcomes = Vec::from_iter(self.by_label.values().map(LabelCounts::outcomes));
+        let all = Outcomes::sum(outcomes.iter().copied());
         let fates = Vec::from_iter(self.by_label.values().map(|it| it.fate(&self.freed_rows.0)));
         let judged = classes.iter().zip(lost_classes(&fates, limits.margin(true)));
         let collapsed = Vec::from_iter(judged.filter(|it| it.1).map(|it| it.0.clone()));
@@ -279,20 +231,28 @@ impl Counts {
             let label = label.filter(|_| column == new.options().label_name());
             label.map_or(0, |it| it.fate(&self.freed_rows.0).freed_rows)
         };
+        let [of_old_classes, of_new_classes] = self.old_and_new_classes();
+        let mix = ClassMix::new(
+            (models.catalogues, models.label_map),
+            models.new_config,
+            models.skipped,
+            ([of_old_classes.rows, of_new_classes.rows], limits.margin(true)),
+        );
+        let has_both_kinds = of_old_classes.rows > 0 && of_new_classes.rows > 0;
         let [old, new] = self.curves.each_ref().map(CoverageCurve::at_usual_precisions);
         let mut test = TestSet {
             rows,
             bad_rows,
+            unread_rows: OldAndNew { old: self.unread_rows[0], new: self.unread_rows[1] },
             top1: self.top1.shares(),
-            old_classes_top1: self.top1_of_old_classes(),
-            excused_fall: self.taken_rows.excused() / self.loss.count().max(1) as f64,
+            old_classes_top1: has_both_kinds.then(|| Paired::mean_of_shares(&[of_old_classes])),
             top5: self.top5.shares(),
             macro_recall: Paired::mean_of_shares(&outcomes),
             log_loss: (self.loss.count() > 0).then(|| self.loss.means(f64::INFINITY)),
             changed: self.changes.share(),
             changed_rows: self.changes.changed_rows(models.catalogues, models.label_map),
-            fixed_rows: self.by_label.values().map(|label| label.fixed.rows()).sum(),
-            broken_rows: self.by_label.values().map(|label| label.broken.rows()).sum(),
+            fixed_rows: all.fixed,
+            broken_rows: all.broken,
             gained: ranked(&classes, 1),
             lost: ranked(&classes, -1),
             collapsed: ranked(&collapsed, -1),
@@ -306,11 +266,12 @@ impl Counts {
             worse: Vec::new(),
             hides_old_model: why_hidden.is_some(),
             under_old_map,
-            cost_of_new_labels: self.cost_of_new_labels(),
-            cannot_tell: why_hidden.or_else(|| self.why_too_weak()),
+            lacks_rows: false,
+            excuses: self.excuses(&mix, of_old_classes.rows),
+            cannot_tell: why_hidden.or_else(|| self.why_both_are_guessing()),
             coverage: OldAndNew { old, new },
             unseen,
-            curves: self.curves,
+            curves: std::mem::take(&mut self.curves),
         };
         test.worse = test.worse_metrics().map(|metric| metric.key).collect();
         if test.worse.is_empty() && !test.collapsed.is_empty() {
@@ -320,7 +281,15 @@ impl Counts {
         // However few the rows, a change for the worse that they show is real.
         if test.worse.is_empty() {
             evidence?;
-            test.cannot_tell = test.cannot_tell.or(why_unmapped);
+            let in_doubt = why_unmapped.or_else(|| self.why_new_classes_are_in_doubt(&test, &mix));
+            test.cannot_tell = test.cannot_tell.or(in_doubt);
+            if test.cannot_tell.is_none() {
+                let of_old_classes = (of_new_classes.rows > 0).then_some(of_old_classes);
+                let other_reading = || test.under_old_map.as_ref()?.test.cannot_tell.clone();
+                test.cannot_tell =
+                    why_too_few(all, of_old_classes, test.excuses, limits).or_else(other_reading);
+                test.lacks_rows = test.cannot_tell.is_some();
+            }
             // A script that looks only at `worse` must not pass a model that has not been judged.
             if test.hides_old_model {
                 test.worse = test.gated_metrics().map(|metric| metric.key).collect();
@@ -335,7 +304,8 @@ impl Counts {
 impl LabelCounts {
     fn outcomes(&self) -> Outcomes {
         let [fixed, broken] = [&self.fixed, &self.broken].map(|by| by.rows());
-        Outcomes { rows: self.rows, both_right: self.both_right, fixed, broken }
+        let paired = Outcomes { rows: self.rows, both_right: self.both_right, fixed, broken };
+        Outcomes::sum([paired, self.read_by_one])
     }
 
     fn fate(&self, freed_rows: &BTreeMap<u32, u64>) -> Fate {
@@ -345,13 +315,13 @@ impl LabelCounts {
     }
 
     fn change(&self, label: &str, models: &Models) -> ClassChange {
-        let Outcomes { fixed, broken, .. } = self.outcomes();
+        let Outcomes { rows, fixed, broken, .. } = self.outcomes();
         let (mistakes, model) = if fixed > broken { (&self.fixed, 0) } else { (&self.broken, 1) };
         let mistakes = mistakes.by_label(models.catalogues[model], models.label_map);
         let commonest = mistakes.iter().min_by_key(|&(_, count)| Reverse(count));
         ClassChange {
             label: label.to_owned(),
-            rows: self.rows,
+            rows,
             old_right: self.both_right + broken,
             new_right: self.both_right + fixed,
             confused_with: commonest.map(|(&label, _)| label.to_owned()),

@@ -67,7 +67,7 @@ fn why_worse_under_exchanges(counts: &Counts, old: &Catalogue, limits: Limits) -
     let fall = (lost.sum::<f64>() + of_answers) / counts.changes.rows as f64;
     // The rows' luck under the exchanges is not known, so it does not speak for the new model.
     let is_worse =
-        rise > limits.margin(false) + counts.cost_of_new_labels() || fall > limits.margin(true);
+        rise > limits.margin(false) + counts.cost_of_new_labels(1.0) || fall > limits.margin(true);
     is_worse.then(|| {
         format!(
             "the old model does better with `{a}` and `{b}` exchanged, and the new one is then worse; {MOVED_LABELS}"
@@ -83,7 +83,7 @@ fn why_worse_under_moves(
 ) -> Option<String> {
     let name_of = |class: u32| map.apply(&old.labels()[class as usize]);
     let renamed = RenamedClasses::new(new, map);
-    let is_gone = |name: &str| new.class_of(name).is_none() && renamed.of(name).is_empty();
+    let is_gone = |name: &str| renamed.class_of(name, new).is_none();
     // For each such class: its answers to one label's rows, those that the new model has put right,
     // and that label's place.
     let mut heirs = BTreeMap::<u32, (u64, u64, usize)>::new();
@@ -114,7 +114,7 @@ fn why_worse_under_moves(
     let has_more_loss = hidden_rise > 0.0 && {
         let rise = counts.loss.means(f64::INFINITY).change.value;
         rise + hidden_rise / counts.loss.count() as f64
-            > limits.margin(false) + counts.cost_of_new_labels()
+            > limits.margin(false) + counts.cost_of_new_labels(1.0)
     };
     let is_worse = has_more_loss || is_worse(&fates, limits.margin(true));
     let label = counts.by_label.keys().nth(place).filter(|_| is_worse)?;

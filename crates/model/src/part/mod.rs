@@ -141,7 +141,7 @@ impl PartScoring {
         let (oldest, newest) = (models[0].1.clone(), models[models.len() - 1].1.clone());
         let side = |(mut reader, catalogue, loaded): (RowReader<'static>, Arc<Catalogue>, _)| {
             if !Arc::ptr_eq(&catalogue, &newest) {
-                reader = reader.with_names_of(&newest);
+                reader = reader.with_names_of(&newest).without_own_skipped_labels();
             }
             let rows = Batches::new(match work {
                 ScoringWork::Predict { .. } => reader,
@@ -211,14 +211,14 @@ impl PartScoring {
                 if side.loaded.is_some() {
                     let bytes = self.batch_bytes.min(USUAL_BATCH_BYTES / 2);
                     let Some(batch) = side.rows.next_batch(bytes, top)? else {
-                        return Ok(self.end_rows(model));
+                        return self.end_rows(model);
                     };
                     self.begin_rounds(model, batch)?
                 } else {
                     let mut encoder = PagedEncoder::new(side.catalogue.clone());
                     side.rows.fill(&mut encoder, self.batch_bytes, top)?;
                     if encoder.is_empty() {
-                        return Ok(self.end_rows(model));
+                        return self.end_rows(model);
                     }
                     self.stage = Stage::AwaitingPages(model, Box::new(encoder));
                     return Ok(Wanted::Pages(model));
@@ -234,7 +234,7 @@ impl PartScoring {
                 (model, batch, rounds)
             }
         };
-        while let Some(round) = self.next_round(model, &batch, &mut rounds) {
+        while let Some(round) = Self::next_round(&batch, &mut rounds) {
             let (side, queries) = (&self.sides[model], round.queries(&batch.queries));
             let Some(loaded) = &side.loaded else {
                 let pass = ScoringPass::new(
@@ -312,10 +312,10 @@ impl PartScoring {
         top.min(self.sides[model].catalogue.shape().classes)
     }
 
-    fn end_rows(&mut self, model: usize) -> Wanted {
-        let Output::Pairs(pairing) = &mut self.output else { return Wanted::End };
-        pairing.end(model);
-        Wanted::Nothing
+    fn end_rows(&mut self, model: usize) -> Result<Wanted> {
+        let Output::Pairs(pairing) = &mut self.output else { return Ok(Wanted::End) };
+        let catalogues = [0, 1].map(|model| &*self.sides[model].catalogue);
+        pairing.end(model, catalogues, self.sides[model].rows.label_map()).map(|()| Wanted::Nothing)
     }
 
     fn begin_rounds(&mut self, model: usize, mut batch: Batch) -> Result<(usize, Batch, Rounds)> {
@@ -337,17 +337,15 @@ impl PartScoring {
                 &mut batch,
                 &self.sides[model].renamed,
                 self.top(model),
-                self.sides[model].catalogue.shape().classes,
-                self.batch_bytes,
             )),
         };
         Ok((model, batch, rounds))
     }
 
-    fn next_round(&self, model: usize, batch: &Batch, rounds: &mut Rounds) -> Option<Round> {
+    fn next_round(batch: &Batch, rounds: &mut Rounds) -> Option<Round> {
         match rounds {
             Rounds::Predicting(it) => it.next_round(&batch.queries),
-            Rounds::Answering(it) => it.next_round(batch, &self.sides[model].renamed),
+            Rounds::Answering(it) => it.next_round(batch),
         }
     }
 
@@ -364,9 +362,7 @@ impl PartScoring {
             (Rounds::Predicting(it), Output::Table { taxonomy, .. }) => {
                 it.end_round(partials, catalogue.labels(), taxonomy.as_ref())
             }
-            (Rounds::Answering(it), _) => {
-                it.end_round(partials, batch, catalogue, &self.sides[model].renamed)
-            }
+            (Rounds::Answering(it), _) => it.end_round(partials, batch, catalogue),
             _ => unreachable!("only a table has predictions"),
         }
         Ok(())

@@ -211,8 +211,8 @@ impl ModelStore {
                 let report = judge(source.path(), live.as_deref(), label_map.clone())?;
                 let mut judged =
                     Judged::new(source.provenance(), options.week.clone(), label_map, report)?;
-                // A split is judged at the old class, but the thresholds must hold for the new ones.
-                if matches!(&judged.report, Judgement::Compared(it) if !it.splits.is_empty())
+                // The live model has a say in a comparison's rows and labels, and thresholds must hold without it.
+                if live.is_some()
                     && let Judgement::Alone(own) =
                         judge(source.path(), None, judged.label_map.clone())?
                 {

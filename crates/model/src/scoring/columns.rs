@@ -1,10 +1,15 @@
 //! The classes of one score table.
 
 use foldhash::HashMap;
+use pulp::Simd;
 use rotamax_algorithm::{GapRule, RowScale};
 use rotamax_kernel::LANES;
 
-use super::{Query, block_sums::NO_SCORE, entries::MAX_COLUMNS};
+use super::{
+    ClassSet, Partial, Query,
+    block_sums::{NO_SCORE, RUN, RowAdder, quick_sums},
+    entries::MAX_COLUMNS,
+};
 
 /// Each block has [`LANES`] *columns*, of which its classes take the first.
 #[derive(Debug, Default)]
@@ -38,15 +43,49 @@ impl Columns {
         RowScale::of(&query.nonzeros, &self.gaps, self.odds_compression)
     }
 
-    /// Gives the classes that a query does not allow the score of the columns without a class.
+    /// Adds raw `scores` to the partial of a query, as if each class that is not `allowed` had the lowest score.
     #[inline(always)]
-    pub fn restrict(&self, query: &Query, scores: &mut [f32]) {
-        let Some(allowed) = &query.allowed else { return };
-        for (scores, classes) in scores.chunks_mut(LANES).zip(&self.classes) {
-            for (score, &class) in scores.iter_mut().zip(classes) {
-                *score = if allowed.contains(class) { *score } else { NO_SCORE };
+    pub(super) fn add_allowed<S: Simd>(
+        &self,
+        simd: S,
+        allowed: &ClassSet,
+        scores: &mut [f32],
+        partial: &mut Partial,
+    ) {
+        let (blocks, scores) =
+            (self.blocks_that_count(allowed, partial.top()), scores.as_chunks_mut::<LANES>().0);
+        let mut all_sums = Vec::new();
+        for run in blocks.chunk_by(|a, b| a + 1 == *b).flat_map(|it| it.chunks(RUN)) {
+            let (scores, classes) =
+                (&mut scores[run[0]..][..run.len()], &self.classes[run[0]..][..run.len()]);
+            for (scores, classes) in scores.iter_mut().zip(classes) {
+                restrict(allowed, scores, classes);
             }
+            let mut sums = quick_sums(simd, RowAdder::new::<S>(), scores, |_| ()).sums;
+            partial.add_run(classes, scores, &mut sums);
+            all_sums.push(sums);
         }
+        if !all_sums.is_empty() {
+            partial.add_sums(&all_sums);
+        }
+    }
+
+    /// Returns the blocks, in order, that have an `allowed` class or one of the model's first `top`. The latter fill a
+    /// list of best classes if too few are allowed. No other block changes an answer.
+    #[inline(always)]
+    fn blocks_that_count(&self, allowed: &ClassSet, top: u32) -> Vec<usize> {
+        let Some(listed) =
+            allowed.listed().filter(|it| it.len() + (top as usize) < self.intercepts.len())
+        else {
+            let counts = |&class: &u32| class < top || allowed.contains(class);
+            return (0..self.blocks()).filter(|&it| self.classes[it].iter().any(counts)).collect();
+        };
+        let columns =
+            listed.iter().copied().chain(0..top).filter_map(|it| self.column_of(Some(it)));
+        let mut blocks = Vec::from_iter(columns.map(|column| column / LANES));
+        blocks.sort_unstable();
+        blocks.dedup();
+        blocks
     }
 
     pub fn blocks(&self) -> usize {
@@ -66,5 +105,13 @@ impl Columns {
     #[inline(always)]
     pub fn class_at(&self, column: usize) -> Option<u32> {
         self.classes.get(column / LANES)?.get(column % LANES).copied()
+    }
+}
+
+/// Gives those of a block's `classes` that are not `allowed` the score of the columns without a class.
+#[inline(always)]
+fn restrict(allowed: &ClassSet, scores: &mut [f32; LANES], classes: &[u32]) {
+    for (score, &class) in scores.iter_mut().zip(classes) {
+        *score = if allowed.contains(class) { *score } else { NO_SCORE };
     }
 }

@@ -321,7 +321,9 @@ impl<S: Simd> Row<'_, S> {
     #[inline(always)]
     fn report_exactly(&mut self, simd: S, query: &Query, partial: &mut Partial) {
         self.score_exactly();
-        self.columns.restrict(query, &mut self.scores);
+        if let Some(allowed) = &query.allowed {
+            return self.columns.add_allowed(simd, allowed, &mut self.scores, partial);
+        }
         let mut all_sums = [[0.0; RUN]; MAX_COLUMNS / LANES / RUN];
         let runs = self.scores.as_chunks().0.chunks(RUN).zip(self.columns.classes.chunks(RUN));
         for ((run, classes), sums) in runs.zip(&mut all_sums) {

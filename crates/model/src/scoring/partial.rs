@@ -73,11 +73,13 @@ impl Partial {
         }
     }
 
-    /// Returns the score of the query's true class minus the mean of all classes' scores. The mean
+    /// Returns the score of the query's true class minus the mean of the other classes' scores. The mean
     /// would slow predictions down, so only an answer with a `top` of 0 has it.
     pub(crate) fn centred_true_score(&self) -> Option<f32> {
-        let mean = self.score_sum as f64 * SCORE_SUM_UNIT / f64::from(self.classes_seen);
-        self.true_score.filter(|_| self.top == 0).map(|score| (f64::from(score) - mean) as f32)
+        let (own, classes) =
+            (f64::from(self.true_score.filter(|_| self.top == 0)?), f64::from(self.classes_seen));
+        let above_all = own - self.score_sum as f64 * SCORE_SUM_UNIT / classes;
+        Some((above_all * classes / (classes - 1.0).max(1.0)) as f32)
     }
 
     /// Returns the score of the query's true class, if it has one.
@@ -137,6 +139,19 @@ impl Partial {
         0.0 - self.log_probability(scored.score)
     }
 
+    /// Returns `−ln p` of a set of classes. `within` is the answer to the same row if only those are allowed. It must
+    /// list two classes if the set `has_several`.
+    pub(crate) fn loss_of_set(&self, within: &Self, has_several: bool) -> f64 {
+        let of_first = self.loss_of(within.best[0]);
+        let Some(&second) = within.best.get(1).filter(|_| has_several) else { return of_first };
+        // Only the best class's odds are compressed, so the others are in proportion to the second.
+        let LeadingBlock { largest, rest, .. } = within.leading;
+        let others = (f64::from(rest) + within.others.relative_to(largest)).max(1e-300);
+        let of_others =
+            self.loss_of(second) - ln(others) - (f64::from(largest) - f64::from(second.score));
+        (of_first.min(of_others) - ln(1.0 + exp(-(of_first - of_others).abs()))).max(0.0)
+    }
+
     fn log_probability(&self, score: f32) -> f64 {
         let LeadingBlock { largest, rest, .. } = self.leading;
         let total = 1.0 + f64::from(rest) + self.others.relative_to(largest);
@@ -149,6 +164,11 @@ impl Partial {
         // The best class's odds are over 1 here, so no other class ties with it.
         let lowered = if score == largest { log_share - lowering } else { log_share };
         (lowered - ln(best * exp(-lowering) + rest)).min(0.0)
+    }
+
+    /// Returns how many classes it lists.
+    pub(super) fn top(&self) -> u32 {
+        self.top
     }
 
     /// Notes that this many more classes are about to be added.

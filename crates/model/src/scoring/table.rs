@@ -7,7 +7,7 @@ use rotamax_kernel::{LANES, prefetch};
 
 use super::{
     Partial, Query,
-    block_sums::{LEAST_TRUSTED_SUM, RUN, RowAdder, RunSums, finished, quick_sums},
+    block_sums::{LEAST_TRUSTED_SUM, NO_SCORE, RUN, RowAdder, RunSums, finished, quick_sums},
     columns::Columns,
     entries::{Scores, add_list},
     estimate::{Estimating, RoughIntercepts},
@@ -161,19 +161,25 @@ impl Scoring<'_> {
                 scores[..classes.len()].iter_mut().for_each(|score| *score *= scale.of_scores);
             }
         }
-        columns.restrict(&self.queries[row], scores);
+        let query = &self.queries[row];
+        let score_of = |class, raw| finished(if query.allows(class) { raw } else { NO_SCORE });
         let partial = match &mut self.output {
             Output::Partials(partials) => &mut partials[row],
             Output::Scores { classes, all_scores } => {
                 for (&class, &column) in &columns.column_by_class {
-                    all_scores[row * *classes + class as usize] = finished(scores[column as usize]);
+                    all_scores[row * *classes + class as usize] =
+                        score_of(class, scores[column as usize]);
                 }
                 return 0;
             }
         };
         partial.expect(columns.class_count(), scale.odds_compression);
-        if let Some(column) = columns.column_of(self.queries[row].class) {
-            partial.set_true_score(finished(scores[column]));
+        if let Some((class, column)) = query.class.zip(columns.column_of(query.class)) {
+            partial.set_true_score(score_of(class, scores[column]));
+        }
+        if let Some(allowed) = &query.allowed {
+            columns.add_allowed(simd, allowed, scores, partial);
+            return 0;
         }
         let (blocks, next_start) = (scores.as_chunks_mut().0, next_start.as_chunks::<LANES>().0);
         let mut unfetched = next_terms.iter().flat_map(|(list, _)| {
@@ -218,12 +224,14 @@ impl Scoring<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use pulp::Arch;
     use rotamax_algorithm::{FeatureWeights, GapRule};
     use rotamax_kernel::hash_words;
 
     use super::*;
-    use crate::scoring::{GROUP, SortedBuilder};
+    use crate::scoring::{ClassSet, GROUP, SortedBuilder};
 
     const CLASSES: u32 = 700;
     const FEATURES: u32 = 40;
@@ -345,6 +353,35 @@ mod tests {
             }
             // The other queries have scores beyond the range of steps.
             assert!((10..exact.len()).contains(&estimates), "{estimates}");
+        }
+    }
+
+    #[test]
+    fn a_restricted_query_gets_the_softmax_of_the_classes_that_it_allows() {
+        let sets = [vec![], vec![650], vec![40, 41, 333, 699], Vec::from_iter(390..690)];
+        for table in [table(30)].into_iter().chain(twin_tables(FEATURES)) {
+            let whole = answers(Arch::new(), &table, 7, CLASSES);
+            for (set, top) in sets.iter().flat_map(|set| [1, 5, 200].map(|top| (set, top))) {
+                let allowed = Some(Arc::new(ClassSet::of(set.iter().copied())));
+                let restrict = |query| Query { allowed: allowed.clone(), ..query };
+                let queries = Vec::from_iter(queries().into_iter().map(restrict));
+                let mut partials = vec![Partial::new(top); queries.len()];
+                table.score(&queries, &mut partials);
+                for (partial, whole) in partials.iter().zip(&whole) {
+                    let members =
+                        Vec::from_iter(whole.best().iter().filter(|it| set.contains(&it.class)));
+                    assert_eq!(
+                        (partial.best().len(), partial.classes_seen()),
+                        (top as usize, CLASSES)
+                    );
+                    assert!(partial.best().iter().zip(&members).all(|(found, &due)| found == due));
+                    if top > 1 && !set.is_empty() {
+                        let due: f64 = members.iter().map(|&&it| whole.probability(it)).sum();
+                        let found = (-whole.loss_of_set(partial, set.len() > 1)).exp();
+                        assert!((found - due).abs() <= 1e-4 * due + 1e-290, "{found} {due}");
+                    }
+                }
+            }
         }
     }
 

@@ -113,7 +113,8 @@ fn rows_on_which_both_models_only_guess_give_no_verdict() {
     };
     let (telling, shuffled) = ("cup 0:1\nmug 1:1\n", "cup 0:1\nmug 0:1\ncup 1:1\nmug 1:1\n");
     assert_eq!(test(&old, telling, 500).unwrap().test.unwrap().cannot_tell, None);
-    assert_eq!(test(&new, shuffled, 5).unwrap().test.unwrap().cannot_tell, None);
+    let of_few_rows = test(&new, shuffled, 5).unwrap().test.unwrap().cannot_tell.unwrap();
+    assert!(of_few_rows.starts_with("20 test rows cannot rule out"), "{of_few_rows}");
     let comparison = test(&new, shuffled, 500).unwrap();
     assert!(comparison.warnings().count() == 1 && !comparison.test.unwrap().passes);
 }
@@ -152,7 +153,7 @@ fn a_large_class_that_is_lost_fails_the_gate_although_no_mean_shows_it() {
         assert!(test.why_worse().unwrap().contains(&format!("`c0` (from {rows} to 0 right")));
     }
     assert!(test(&gone, 20, &first(5)).passes, "it was seldom right");
-    assert!(test(&gone, 150, &first(11)).passes, "it is tiny beside the others");
+    assert!(!test(&gone, 150, &first(11)).passes, "other classes' rows do not excuse it");
     assert!(test(&collapsed, 20, &first(11)).passes, "one of 300 classes may be that unlucky");
     let twins = first(20) + &"c1 0:1\n".repeat(16);
     assert!(test(&collapsed, 20, &twins).passes, "two classes have the same rows");

@@ -180,6 +180,13 @@ impl<'a> RowReader<'a> {
         self
     }
 
+    /// Makes it read the labels that the model's training skipped too, unless its test rows leave them out.
+    #[must_use]
+    pub fn without_own_skipped_labels(mut self) -> Self {
+        self.options.skip_labels.clear();
+        self
+    }
+
     /// See [`QueryOptions::test_rows`].
     pub fn test_rows(&self) -> &TestRows {
         &self.test_rows
