@@ -14,12 +14,11 @@ from typing import Any, Literal
 from numpy.typing import ArrayLike
 
 from . import _data, _display, _inputs, _native, _table, errors
-from ._addresses import local_path
+from ._addresses import is_data_address, local_path
 from ._data import StrPath
 from ._model import Comparison, Model, _warn, _with_warnings
 from ._native import DEFAULT_SWITCH_ODDS
 from ._progress import progress_bar
-from ._store import Store
 
 _POLL_SECONDS = 0.2
 
@@ -154,7 +153,7 @@ class Client:
         shared: bool = False,
         local_parts: int | None = None,
         data_of: Job | int | str | None = None,
-        warm_start: Job | int | str | Model | Store | None = None,
+        warm_start: Job | int | StrPath | Model | None = None,
         replicas_per_slice: int | None = None,
         replicas: int = 2,
         # It lets earlier epochs be used, but each takes a model's disk, so it is off. Turn it on to
@@ -181,7 +180,8 @@ class Client:
 
         The other keywords are the options of `rotamax submit`. `data_of` is a job whose stored data
         is used in place of `data`. `warm_start` is a job, its number, its name or `"JOB@EPOCH"`,
-        or a `Model` in a folder, which is uploaded. With `wait`, it returns once the job is done.
+        or else a `Model`, a `Store`, a `Path` or an address, whose model is uploaded. With `wait`,
+        it returns once the job is done.
         """
         replicas_per_slice = options.pop("rings", replicas_per_slice)  # `rings` is its old name.
         if shared + (local_parts is not None) + (data_of is not None) > 1:
@@ -189,12 +189,10 @@ class Client:
         is_given = any(it is not None for it in (data, y, sample_weight, feature_names))
         if is_given == (data_of is not None):
             raise errors.BadInputError("give either the data or data_of")
-        is_store = isinstance(warm_start, Store)
-        if isinstance(warm_start, Store):
-            warm_start = os.fspath(warm_start)
-        parent_job = None if isinstance(warm_start, Model) else _reference(warm_start)
+        place = _place_of(warm_start)
+        parent_job = None if isinstance(warm_start, Model) else place or _reference(warm_start)
         holder, start, data_of = self._native.find_inputs(
-            user, key, parent_job, _reference(data_of), is_store
+            user, key, parent_job, _reference(data_of), place is not None
         )
         parent, parent_folder, reading = None, None, None
         if isinstance(start, str):
@@ -318,7 +316,7 @@ class Client:
 
     def predict(
         self,
-        job: Job | int | str | Model | Store,
+        job: Job | int | StrPath | Model,
         data: _data.Paths,
         out: StrPath,
         *,
@@ -372,7 +370,7 @@ class Client:
 
     def evaluate(
         self,
-        job: Job | int | str | Model | Store,
+        job: Job | int | StrPath | Model,
         data: _data.Paths,
         *,
         by: str | Sequence[str] = (),
@@ -399,8 +397,8 @@ class Client:
 
     def compare(
         self,
-        old: Job | int | str | Model | Store,
-        new: Job | int | str | Model | Store,
+        old: Job | int | StrPath | Model,
+        new: Job | int | StrPath | Model,
         data: _data.Paths,
         *,
         by: str | Sequence[str] = (),
@@ -438,15 +436,15 @@ class Client:
         with progress_bar(progress) as show:
             return json.loads(self._native.score(_data.to_json(rows | {"method": method}), show))
 
-    def _scorer(self, model: Job | int | str | Model | Store) -> tuple[int, int | None] | str:
+    def _scorer(self, model: Job | int | StrPath | Model) -> tuple[int, int | None] | str:
         """Returns a job and an epoch, or the folder of a model that is to be sent to the nodes."""
-        if isinstance(model, Store):
-            return os.fspath(model)
-        return model._as_folder() if isinstance(model, Model) else self._find(model, None)
+        if isinstance(model, Model):
+            return model._as_folder()
+        return _place_of(model) or self._find(model, None)
 
-    def _find(self, job: Job | int | str, epoch: int | None) -> tuple[int, int | None] | str:
+    def _find(self, job: Job | int | StrPath, epoch: int | None) -> tuple[int, int | None] | str:
         """Returns a job and an epoch or, if the nodes lack that model, its place in the archive."""
-        name = job if isinstance(job, str) else str(_id(job))
+        name = _name_of(job)
         if epoch is None:
             return self._native.find(name)
         found = self._native.find(name)
@@ -531,9 +529,29 @@ def _rows_on_nodes(
     }
 
 
-def _reference(job: Job | int | str | None) -> str | None:
+def _place_of(model: object) -> str | None:
+    """Returns the path or the address that stands for a model, or `None` if it is no such thing.
+
+    A string is a job's name, unless it is an address, or starts with `/` or `.`.
+    """
+    if isinstance(model, os.PathLike):
+        return str(os.fspath(model))
+    if isinstance(model, str) and (model.startswith(("/", ".")) or is_data_address(model)):
+        return model
+    return None
+
+
+def _reference(job: Job | int | StrPath | None) -> str | None:
+    return None if job is None else _name_of(job)
+
+
+def _name_of(job: Job | int | StrPath) -> str:
     """Returns a job's name or number as the command line would give it."""
-    return job if job is None or isinstance(job, str) else str(_id(job))
+    if isinstance(job, os.PathLike):
+        raise errors.BadInputError(
+            f"{job} is a path, and this needs a job; `Model.load` opens a folder"
+        )
+    return job if isinstance(job, str) else str(_id(job))
 
 
 def _id(job: Job | int) -> int:

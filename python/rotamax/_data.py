@@ -94,8 +94,11 @@ def exact_labels(y: Any) -> NDArray[Any]:
     return np.array(values, np.uint64 if is_unsigned else object).reshape(labels.shape)
 
 
-def checked_labels(y: ArrayLike) -> NDArray[Any]:
-    """Returns `y` as an array, and refuses a missing label, which would become the class "nan"."""
+def checked_labels(y: ArrayLike, may_lack: bool = False) -> NDArray[Any]:
+    """Returns `y` as an array. A missing label would become the class "nan", so it is refused.
+
+    If rows `may_lack` one, it stays a missing value.
+    """
     y = with_nulls_plain(y)
     labels = exact_labels(y)
     # numpy would turn the NaN in a list of strings into a string.
@@ -104,6 +107,8 @@ def checked_labels(y: ArrayLike) -> NDArray[Any]:
         missing = [is_missing(label) for label in given]
     else:
         missing = given != given
+    if np.any(missing) and may_lack:
+        return given
     if np.any(missing):
         raise BadInputError(f"row {np.argmax(missing)}: the row has no label")
     if given.ndim == 1:
@@ -164,14 +169,27 @@ def labels_listed(labels: Any) -> list[str]:
     several = (
         [labels] if isinstance(labels, str | bytes) or not hasattr(labels, "__iter__") else labels
     )
-    return ["" if is_missing(label) else label_of(label) for label in several]
+    return ["" if is_missing(it) else label_of(it) for it in flat_values("skip_label", several)]
 
 
 def excluded_labels(exclude: StrPath | Iterable[Any] | None) -> list[str] | None:
     """The labels themselves, or those in a file. A branch keeps its spelling."""
     if isinstance(exclude, str | os.PathLike):
         return _native.read_label_list(os.fspath(exclude))
-    return None if exclude is None else [spelling_of(it) for it in exclude]
+    return None if exclude is None else [spelling_of(it) for it in flat_values("exclude", exclude)]
+
+
+def flat_values(keyword: str, column: Iterable[Any]) -> list[Any]:
+    """Returns the values of one column. A nested one is refused, since its rows are no labels."""
+    is_table = hasattr(type(column), "columns") or getattr(column, "ndim", 1) > 1
+    values = [] if is_table else listed(column)
+    kinds = set(map(type, values))
+    if is_table or any(issubclass(it, list | tuple | set | dict | np.ndarray) for it in kinds):
+        raise BadInputError(
+            f"{keyword} must be one column of single values, such as "
+            "`predict(X).labels[:, 0]` or `predict_frame(X)['label']`"
+        )
+    return values
 
 
 class Scoring(NamedTuple):

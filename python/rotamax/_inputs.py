@@ -23,6 +23,7 @@ from ._numbers import Features
 from ._records import (
     check_is_no_row,
     check_keys,
+    check_same_order,
     with_numbers_by_name,
     with_rows_as_dictionaries,
 )
@@ -86,7 +87,11 @@ class Prepared:
             rows = ["{file}:{line}: {reason}".format(**row) for row in report["first_bad_rows"]]
             messages.append("\n".join([f"bad rows were skipped: {report['bad_rows']}", *rows]))
         for message in messages:
-            warnings.warn(_in_rows(message, self.table_file), UserWarning, stacklevel=3)
+            warnings.warn(self.in_rows(message), UserWarning, stacklevel=3)
+
+    def in_rows(self, message: str) -> str:
+        """Makes a message name the user's rows, and not the lines of their temporary file."""
+        return _in_rows(message, self.table_file)
 
 
 def paths_for_nodes(paths: list[str]) -> list[str]:
@@ -106,11 +111,17 @@ def _for_nodes(path: str) -> str:
 
 
 def with_job_file(options: Mapping[str, Any], config: _data.StrPath | None) -> dict[str, Any]:
-    """Returns the keys of the job file `config`, overridden by the keywords that were given."""
-    in_file = json.loads(_native.read_job_file(local_path(config))) if config else {}
+    """Returns the keys of the job file `config`, with the keywords over them as flags would be."""
+    given = {key: value for key, value in options.items() if value is not None}
+    if not config:
+        return given
+    in_file = json.loads(_native.read_job_file(local_path(config), "features_from" in given))
     if "c" in in_file:
         in_file["C"] = in_file.pop("c")
-    return {**in_file, **{key: value for key, value in options.items() if value is not None}}
+    for key in "label_weights", "text_features":
+        if isinstance(given.get(key), Mapping):
+            given[key] = {**in_file.get(key, {}), **given[key]}
+    return {**in_file, **given}
 
 
 @contextmanager
@@ -128,6 +139,7 @@ def training_data(
     describes the model that a warm start begins from, whose columns are the default.
     """
     options = {key: value for key, value in options.items() if value is not None}
+    check_same_order(data, y=y, sample_weight=sample_weight)
     table, y = as_table(data), with_periods_spelt(y)
     names_columns = any(key in options for key in FEATURE_KEYS)
     is_list = table is None and y is not None and is_texts(data)
@@ -311,6 +323,7 @@ def test_files(
     Without `y`, a table's labels are in the label column of `labelled_for`, or else of the model.
     The files also have a table's columns `by`.
     """
+    check_same_order(data, y=y)
     y, by = with_periods_spelt(y), list(by)
     if not is_in_memory(data, y):
         yield _paths(data)
@@ -332,9 +345,9 @@ def test_files(
         if y is None:
             table.match_names([given], model.columns)
             table.require([given])
-        if y is not None and "" not in _data.labels_listed(model.options.get("skip_label", ())):
-            y = _data.checked_labels(y)
-        table.columns[label] = table.columns[given] if y is None else y
+        # The reader decides what a missing label means, as it does for a column.
+        labels = table.columns[given] if y is None else _data.checked_labels(y, may_lack=True)
+        table.columns[label] = labels
         table.check_labels(label)
         table.match_names(by, [*model.columns, label])
         with _temporary_file(_FRAME_FILE) as path:

@@ -7,7 +7,7 @@ import shutil
 import tempfile
 import warnings
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping, Set
 from functools import cache, cached_property
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
@@ -18,11 +18,11 @@ from numpy.typing import ArrayLike, NDArray
 from . import _commands, _data, _display, _inputs, _native
 from ._addresses import model_place
 from ._data import StrPath
-from ._missing import is_missing, listed
+from ._missing import is_missing
 from ._native import DEFAULT_SWITCH_ODDS
 from ._numbers import Features
 from ._progress import progress_bar
-from ._records import index_of
+from ._records import check_same_order, index_of
 from ._table import spelling_of, with_periods_spelt
 from .errors import BadInputError
 
@@ -240,6 +240,7 @@ class Model:
         own: tuple[list[str], float | None] | None = None
         if previous is not None and given_label is not False:
             raise BadInputError("give only one of given_label and previous")
+        check_same_order(X, previous=previous, given_label=given_label)
         if previous is not None:
             own = _cells("previous", previous), switch_odds
         elif given_label is not False:
@@ -341,9 +342,10 @@ class Model:
             "threads": threads,
             "memory": memory,
         }
-        given = _inputs.training_data(data, y, sample_weight, feature_names, {}, self._reading)
+        own = {"max_bad_rows": self._reading.options["max_bad_rows"]}
+        given = _inputs.training_data(data, y, sample_weight, feature_names, own, self._reading)
         with given as prepared, prepared.files() as files:
-            return _commands.run("audit", [self._as_folder(), *files], flags)
+            return _commands.run("audit", [self._as_folder(), *files], flags, prepared.in_rows)
 
     def _as_folder(self) -> str:
         """Returns the model's folder, once that is seen to hold this model still."""
@@ -451,6 +453,7 @@ class Model:
             max_bad_rows = self._reading.options["max_bad_rows"] or 0
         if max_bad_rows < 0:
             raise BadInputError(f"max_bad_rows is {max_bad_rows}; it must be at least 0")
+        check_same_order(X, within=within)
         top, rows = min(top, len(self.labels)), _inputs.queries(X, self._reading)
         limits = (
             None if within is None else _cells("within", within),
@@ -598,8 +601,9 @@ def _written(write: Callable[[Path | str], object], out: StrPath | None) -> Mode
 def _cells(keyword: str, column: Any) -> list[str]:
     if isinstance(column, str):
         raise BadInputError(f"{keyword} must be a column of labels, and not its name")
-    values = listed(column) if hasattr(column, "__len__") else column
-    return ["" if is_missing(value) else spelling_of(value) for value in values]
+    if isinstance(column, Mapping | Set):
+        raise BadInputError(f"{keyword} must have a value for each row, in the rows' order")
+    return ["" if is_missing(it) else spelling_of(it) for it in _data.flat_values(keyword, column)]
 
 
 def _with_warnings(report: dict[str, Any]) -> dict[str, Any]:

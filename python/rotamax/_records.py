@@ -3,6 +3,8 @@
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+import numpy as np
+
 from ._missing import is_missing
 from ._table import matched_names
 from .errors import BadInputError
@@ -41,6 +43,28 @@ def with_numbers_by_name(data: Any, names: Sequence[str]) -> Any:
 def index_of(data: Any, columns: Sequence[str]) -> Any:
     """Returns the labels of the rows of a pandas frame, of one of its columns or of one row."""
     return data.index if _named_cells(data, columns) is None else [data.name]
+
+
+def check_same_order(rows: Any, **columns: Any) -> None:
+    """Refuses a pandas column whose index says that its values belong to other places of `rows`.
+
+    Values are paired with rows by position. An index of 0, 1, 2... beside other ids says nothing.
+    """
+    if not hasattr(type(rows), "iloc"):
+        return
+    for keyword, column in columns.items():
+        if not hasattr(type(column), "iloc") or len(column) != len(rows):
+            continue
+        ours, theirs = rows.index, column.index
+        if ours.equals(theirs) or ours.nlevels != theirs.nlevels:
+            continue
+        shared = ours.isin(theirs)
+        is_plain = any(np.array_equal(it, np.arange(len(it))) for it in (ours, theirs))
+        if (shared.all() and theirs.isin(ours).all()) or (shared.any() and not is_plain):
+            raise BadInputError(
+                f"{keyword} has the rows' index in another order; give {keyword}.reindex(X.index) "
+                f"to pair them by the index, or {keyword}.to_numpy() to pair them by position"
+            )
 
 
 def _named_cells(

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import numpy as np
 from numpy.typing import ArrayLike
 
 from . import _commands, _data, _inputs, _native
@@ -85,15 +86,15 @@ def tune(
         ):
             files = given.shared_paths() if shared else files
             job = _job_flags(given.options, Path(scratch)) | {"validation": held, "out": folder}
-            report.update(_commands.run("tune", files, flags | job))
+            report.update(_commands.run("tune", files, flags | job, given.in_rows))
 
     return Tuning(_written(write, out), report["trials"], report["best"], report["edges"])
 
 
 def _word(value: Any) -> str:
-    if isinstance(value, tuple | list):
+    if isinstance(value, tuple | list | np.ndarray):
         return "-".join(map(str, value))
-    return str(value).lower() if value is None or isinstance(value, bool) else str(value)
+    return str(value).lower() if value is None or isinstance(value, bool | np.bool_) else str(value)
 
 
 def _job_flags(options: Mapping[str, Any], scratch: Path) -> dict[str, Any]:

@@ -170,6 +170,10 @@ class _Pyfunc:
             min_probability=least or None,
             label_separator=separator or None,
         )
+        if _is_in_spark_task():
+            # MLflow's function for Spark casts labels to text, so a missing one would be `None`.
+            labels = frame.columns[frame.columns.str.startswith("label")]
+            frame[labels] = frame[labels].astype(object).where(frame[labels].notna(), "")
         # The server would write pandas's missing value as NaN, which is not JSON.
         for name in frame.columns[frame.isna().any()]:
             frame[name] = frame[name].astype(object).where(frame[name].notna(), None)
@@ -177,6 +181,11 @@ class _Pyfunc:
             return frame
         # pandas matches rows by index when the result is assigned to the caller's frame.
         return frame.set_axis(index_of(data, self._model._reading.columns))
+
+
+def _is_in_spark_task() -> bool:
+    spark = sys.modules.get("pyspark")
+    return spark is not None and spark.TaskContext.get() is not None
 
 
 def _check_widths(text: str) -> None:

@@ -6,9 +6,11 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import urllib.request
 from collections.abc import Callable
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import mlflow
@@ -235,6 +237,19 @@ def test_the_signature_declares_the_answers_columns(tmp_path: Path, signature: A
     assert outputs == Schema([ColSpec("string", "label"), ColSpec("double", "probability")])
     answers = loaded.predict(pd.DataFrame({"text": ["soup"]}))
     assert list(answers) == outputs.input_names() and answers["label"].tolist() == ["2"]
+
+
+def test_an_unsure_row_gets_an_empty_label_in_a_task_of_spark(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """`spark_udf` casts the labels to text, as this does."""
+    rotamax.mlflow.save_model(rotamax.train(["dog", "soup"] * 9, [1, 2] * 9), tmp_path / "saved")
+    loaded = mlflow.pyfunc.load_model(str(tmp_path / "saved"))
+    rows, params = pd.DataFrame({"text": ["soup", "dog soup"]}), {"min_probability": 0.7}
+    assert loaded.predict(rows, params)["label"].tolist() == ["2", None]
+    spark = SimpleNamespace(TaskContext=SimpleNamespace(get=object))
+    monkeypatch.setitem(sys.modules, "pyspark", spark)
+    assert loaded.predict(rows, params)["label"].astype(str).tolist() == ["2", ""]
 
 
 def test_the_users_own_outputs_stay_in_the_signature(tmp_path: Path) -> None:

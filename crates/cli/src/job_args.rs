@@ -4,9 +4,8 @@ use std::path::PathBuf;
 
 use rotamax_algorithm::{ClassWeight, Config, NewRows};
 use rotamax_base::Result;
-use rotamax_sources::{ReadOptions, standard_label};
-
-use crate::job_file;
+use rotamax_client::JobFile;
+use rotamax_sources::standard_label;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Job options (these decide the model)")]
@@ -65,22 +64,10 @@ pub struct JobArgs {
 }
 
 impl JobArgs {
-    /// Returns the options in the job file, without the flags.
-    pub fn file(&self) -> Result<job_file::JobFile> {
-        Ok(self.config.as_deref().map(job_file::read).transpose()?.unwrap_or_default())
-    }
-
-    /// Returns the job's configuration from the file and the flags, and the reading options in the
-    /// file.
-    pub fn config(&self) -> Result<(Config, ReadOptions)> {
-        self.config_over(self.file()?.options)
-    }
-
-    /// Like [`Self::config`], for a file that has been read.
-    pub fn config_over(
-        &self,
-        (mut file, read): (Config, ReadOptions),
-    ) -> Result<(Config, ReadOptions)> {
+    /// Returns the job's configuration from the file and the flags, and the file itself for its reading options.
+    pub fn config(&self) -> Result<(Config, JobFile)> {
+        let read = self.config.as_deref().map(JobFile::read).transpose()?.unwrap_or_default();
+        let mut file = read.config.clone();
         let weights = std::mem::take(&mut file.label_weights).into_iter();
         let weights = weights.chain(self.label_weight.iter().cloned());
         file.label_weights = weights.map(|(label, it)| (standard_label(&label), it)).collect();

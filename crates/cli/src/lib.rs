@@ -8,7 +8,6 @@ mod bounds_args;
 mod commands;
 mod gate_args;
 mod job_args;
-mod job_file;
 mod job_view;
 mod log;
 mod machine_args;

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use rotamax_algorithm::CopyKind;
 use rotamax_base::{Error, Result};
+use rotamax_client::JobFile;
 use rotamax_model::{EarlierMap, EarlierMaps, ModelStore, take_terms_from};
 use rotamax_sources::{
     CharNgrams, Format, ReadOptions, TermRule, TestSplit, TextFeatures, read_label_map,
@@ -138,7 +139,22 @@ fn column_features(text: &str) -> Result<(String, TextFeatures)> {
 
 impl ReadArgs {
     /// Returns the options of a job file, overridden by the flags that were given.
-    pub fn over(&self, file: ReadOptions) -> Result<ReadOptions> {
+    pub fn over(&self, file: &JobFile) -> Result<ReadOptions> {
+        self.with_paths_of(file).over_options(file.reading(self.features_from.is_some()))
+    }
+
+    /// Returns these flags, with the file's paths in place of those that were not given.
+    fn with_paths_of(&self, JobFile { paths, .. }: &JobFile) -> Self {
+        let mut flags = self.clone();
+        flags.label_map = flags.label_map.or(paths.label_map.clone());
+        flags.features_from = flags.features_from.or(paths.features_from.clone());
+        if flags.earlier_label_map.is_empty() {
+            flags.earlier_label_map.clone_from(&paths.earlier_label_map);
+        }
+        flags
+    }
+
+    fn over_options(&self, file: ReadOptions) -> Result<ReadOptions> {
         let columns = |flags: &[String], file| if flags.is_empty() { file } else { flags.to_vec() };
         let mut options = ReadOptions {
             format: self.format.unwrap_or(file.format),
@@ -189,23 +205,21 @@ impl ReadArgs {
     /// each with its option.
     pub fn without_stores(
         &self,
-        file: ReadOptions,
+        file: &JobFile,
     ) -> Result<(ReadOptions, Vec<(&'static str, String)>)> {
-        let (mut rest, mut stores) = (self.clone(), Vec::new());
+        let (mut rest, mut stores) = (self.with_paths_of(file), Vec::new());
         let mut is_kept = |option, path: &PathBuf| -> Result<bool> {
             let is_store = ModelStore::found_at(path)?.is_some();
             stores.extend(is_store.then(|| for_nodes(path)).transpose()?.map(|it| (option, it)));
             Ok(!is_store)
         };
-        rest.earlier_label_map.clear();
-        for path in &self.earlier_label_map {
-            rest.earlier_label_map
-                .extend(is_kept("--earlier-label-map", path)?.then(|| path.clone()));
+        for path in std::mem::take(&mut rest.earlier_label_map) {
+            rest.earlier_label_map.extend(is_kept("--earlier-label-map", &path)?.then_some(path));
         }
-        if let Some(path) = &self.features_from {
-            rest.features_from = is_kept("--features-from", path)?.then(|| path.clone());
+        if let Some(path) = rest.features_from.take() {
+            rest.features_from = is_kept("--features-from", &path)?.then_some(path);
         }
-        Ok((rest.over(file)?, stores))
+        Ok((rest.over_options(file.reading(self.features_from.is_some()))?, stores))
     }
 }
 

@@ -160,7 +160,7 @@ impl Cluster {
         key: Option<&str>,
         warm_start: Option<&str>,
         data_of: Option<&str>,
-        is_store: bool,
+        is_path: bool,
     ) -> PyResult<FoundInputs> {
         Task::run(py, 1, None, |_| {
             let cluster = self.0.get()?;
@@ -168,12 +168,12 @@ impl Cluster {
             let key = key.map(|words| NewJob::key_of(user, words));
             let holder = cluster.run(cluster.holder_of_key(user, key))?;
             let parent = warm_start.map(|name| {
-                let Some(store) = is_store.then(|| std::path::Path::new(name)) else {
+                let Some(place) = is_path.then(|| std::path::Path::new(name)) else {
                     return cluster.find_parent(name, holder.as_ref());
                 };
                 let first_parent = holder.as_ref().and_then(|it| it.submission.config.parent);
-                let kept = first_parent.map(|it| rotamax_model::kept_in_store(store, it));
-                let path = kept.transpose()?.flatten().unwrap_or(store.to_owned());
+                let kept = first_parent.map(|it| rotamax_model::kept_in_store(place, it));
+                let path = kept.transpose()?.flatten().unwrap_or(place.to_owned());
                 Ok(rotamax_client::FoundModel::Folder { path, job: None })
             });
             let parent = parent.transpose()?.map(Found::from);

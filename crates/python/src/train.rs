@@ -5,6 +5,7 @@ use std::{num::NonZero, path::PathBuf, sync::OnceLock};
 use pyo3::prelude::*;
 use rotamax_algorithm::Config;
 use rotamax_base::{Error, Result};
+use rotamax_client::JobFile;
 use rotamax_ingest::Bounds;
 use rotamax_local::{Event, Machine, Options};
 use rotamax_sources::{ReadOptions, standard_label};
@@ -22,13 +23,10 @@ const EARLIER_MAPS: &str = "earlier_label_map";
 /// The same for the keyword that names a model whose terms the texts get.
 const FEATURES_FROM: &str = "features_from";
 
-/// Returns the keys of a job file, as JSON. They are checked later, with the keywords that override
-/// them.
+/// Returns [`JobFile::keys`], as JSON.
 #[pyfunction]
-pub fn read_job_file(path: PathBuf) -> PyResult<String> {
-    let text = std::fs::read_to_string(&path).map_err(Error::bad_input);
-    let keys = text.and_then(|text| text.parse::<toml::Table>().map_err(Error::bad_input));
-    keys.map(|keys| to_json(&keys)).map_err(|error| crate::exception(error.at(path.display())))
+pub fn read_job_file(path: PathBuf, has_features_from: bool) -> PyResult<String> {
+    JobFile::read(&path).map(|it| to_json(&it.keys(has_features_from))).map_err(crate::exception)
 }
 
 /// Writes keywords as a job file.

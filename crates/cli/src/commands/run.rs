@@ -98,7 +98,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     apart.extend(args.data.iter().map(|path| ("the data in", path.as_path())));
     apart.extend(args.warm_start.as_deref().map(|path| ("--warm-start", path)));
     let state = open_state(&args.state, &apart)?;
-    let begin = || check_state(&state).and_then(|()| args.read.over(args.job.config()?.1));
+    let begin = || check_state(&state).and_then(|()| args.read.over(&args.job.config()?.1));
     let run = PinnedRun::open(state.clone(), order, args.nodes, begin)?;
     let folders = OwnFolders::of(&run, &args.dir.unwrap_or_else(std::env::temp_dir));
     if let Some(result) = run.result_at_start()? {
@@ -160,9 +160,9 @@ impl Args {
         if self.data.iter().any(|path| path == "-") {
             return Err(Error::bad_input("every machine reads DATA, so it cannot be stdin"));
         }
-        let (config, read) = self.job.config()?;
+        let (config, file) = self.job.config()?;
         let name = |path: &PathBuf| for_nodes(path).map(|it| it.trim_end_matches('/').to_owned());
-        let (options, stores) = self.read.without_stores(read)?;
+        let (options, stores) = self.read.without_stores(&file)?;
         let job = NewJob { options, bounds: self.bounds.into(), ..NewJob::new("run", config) };
         Ok(Order {
             data: self.data.iter().map(name).collect::<Result<_>>()?,

@@ -103,8 +103,7 @@ pub struct PlacementArgs {
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let until = if args.wait { Until::Ended } else { Until::Admitted };
-    let file = args.job.file()?;
-    let (config, read) = args.job.config_over(file.options)?;
+    let (config, file) = args.job.config()?;
     let cluster = global.connect()?;
     let user = args.user.as_deref().unwrap_or(cluster.user());
     let key = args.key.as_deref().map(|words| NewJob::key_of(user, words));
@@ -124,7 +123,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         name: args.name,
         parent,
         parent_folder,
-        options: args.read.over(read)?,
+        options: args.read.over(&file)?,
         pins_recipe: file.pins_recipe,
         bounds: args.bounds.into(),
         replicas_per_slice: args.placement.replicas_per_slice,

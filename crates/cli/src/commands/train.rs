@@ -68,9 +68,9 @@ struct Done {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
-    let (config, read) = args.job.config()?;
+    let (config, file) = args.job.config()?;
     let options = Options {
-        read: args.read.over(read)?,
+        read: args.read.over(&file)?,
         bounds: args.bounds.into(),
         machine: args.machine.prepare(),
         out: args.out,

@@ -129,9 +129,9 @@ fn warn_of_refusal(trial: &Trial, error: &Error) {
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
     ModelWriter::check_destination(&args.out)?;
-    let (config, read) = args.job.config()?;
-    let in_file = args.job.file()?.options;
-    let mut read = args.read.over(read)?;
+    let (config, file) = args.job.config()?;
+    let in_file = (file.config.clone(), file.reading(false));
+    let mut read = args.read.over(&file)?;
     let names = Vec::from_iter(read.label_names.iter().map(PathBuf::from));
     global.check_output(&args.out, &[&args.data[..], &args.validation, &names].concat(), &[])?;
     if args.warm_start.is_some() && args.validation.is_empty() {
