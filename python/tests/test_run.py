@@ -277,6 +277,30 @@ def test_a_warm_start_outlives_its_machines_and_replaces_its_parent(
     fleet.assert_trains(expected, fleet.start(1))
 
 
+@pytest.mark.parametrize(
+    "status, options",
+    [(2, ["--new-rows", "add"]), (3, ["--rows", 10**9, "--features", 10**7, "--classes", 10**6])],
+)
+def test_a_refusal_at_submission_is_the_jobs_verdict(
+    fleet: Fleet, catalogue: Catalogue, status: int, options: list[object]
+) -> None:
+    fleet.order(catalogue.train, *options, nodes=2)
+    for machine in fleet.start(2):
+        assert machine.end()[0] == status and "This run is over" in machine.log
+
+
+def test_a_parent_that_changes_before_it_is_read_is_refused(
+    fleet: Fleet, catalogue: Catalogue
+) -> None:
+    parent = shutil.copytree(catalogue.model, fleet.folder / "parent")
+    fleet.order(catalogue.train, "--warm-start", parent, nodes=2)
+    first = fleet.start(1)
+    eventually((fleet.state / "inputs.json").exists)
+    command("train", catalogue.train, "--epochs", 1, "--out", parent)
+    for machine in first + fleet.start(1):
+        assert machine.end()[0] == 2 and "--warm-start has changed" in machine.log
+
+
 def test_a_store_of_models_is_resolved_once(fleet: Fleet, catalogue: Catalogue) -> None:
     models, other = fleet.folder / "models", fleet.folder / "other"
     command("train", catalogue.train, "--epochs", 1, "-C", 0.01, "--out", other)

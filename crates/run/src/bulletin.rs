@@ -2,7 +2,7 @@
 //!
 //! Each side has one message at a time, which replaces its last, and is repeated in every new session.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use rotamax_base::{Digest, Error, Result};
 use rotamax_model::{Delivery, ModelDraft};
@@ -10,14 +10,17 @@ use rotamax_server::RunningNode;
 use rotamax_wire::JobId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Trained, decisions::Share};
+use crate::{
+    Trained,
+    decisions::{Share, Streak},
+};
 
 /// Why a process of a run exits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Ending {
     /// The state has this result.
     Result(Result<Trained>),
-    /// No machine can use the command's paths, so no work has been done.
+    /// No machine can use the command's paths before any work, or its parent has changed.
     Refused(Error),
     /// The state has been deleted, or has been given to another run.
     Deleted,
@@ -27,8 +30,8 @@ pub enum Ending {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Bulletin {
-    /// There is nothing to do but to train. It may say for how long the run's leaders have been failing.
-    Idle(Option<Duration>),
+    /// There is nothing to do but to train. It says whether the run's leaders have been failing.
+    Idle(Option<Streak>),
     Errand(ErrandId, Errand),
     End(Ending),
 }
@@ -66,20 +69,20 @@ pub(crate) enum Answer {
 pub(crate) struct Post(pub RunningNode);
 
 impl Post {
-    /// As the leader, tells everyone the same.
-    pub fn tell_all(&self, bulletin: &Bulletin) {
-        self.0.bulletins().post(encode(bulletin), BTreeMap::new());
-    }
-
     /// Tells everyone that the run has ended. Nothing replaces that.
     pub fn tell_of_end(&self, ending: Ending) {
         self.0.bulletins().post_last(encode(&Bulletin::End(ending)));
     }
 
     /// Gives these processes errands, and all others none.
-    pub fn hand_out(&self, id: ErrandId, errands: impl IntoIterator<Item = (u64, Errand)>) {
+    pub fn post(
+        &self,
+        id: ErrandId,
+        errands: impl IntoIterator<Item = (u64, Errand)>,
+        streak: Option<Streak>,
+    ) {
         let errands = errands.into_iter().map(|(to, it)| (to, encode(&Bulletin::Errand(id, it))));
-        self.0.bulletins().post(encode(&Bulletin::Idle(None)), errands.collect());
+        self.0.bulletins().post(encode(&Bulletin::Idle(streak)), errands.collect());
     }
 
     /// Returns what a process has last said of this errand. The outer `None` means that it is not in session.

@@ -5,14 +5,14 @@
 
 use std::{ops::Deref, sync::Arc, thread::sleep, time::Duration};
 
-use rotamax_base::{Error, Result};
+use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_client::{Blocking, Data, NewJob, headline, outcome};
 use rotamax_model::ParentFolder;
 use rotamax_wire::{JobId, JobView, Source};
 
 use crate::{
     Ending, Trained,
-    bulletin::{Answer, Bulletin, Errand, random},
+    bulletin::{Answer, Errand, random},
     context::Context,
     decisions::{
         Call, Course, Fault, Following, JobFacts, Opinion, Remedy, RollCall, Step, weigh_opinions,
@@ -43,7 +43,7 @@ impl Conductor {
     /// Works until the run has ended, or this node no longer leads.
     pub fn lead(&self) -> Option<Ending> {
         let node = &self.post.0;
-        self.post.tell_all(&Bulletin::Idle(None));
+        self.recall();
         while node.is_leading() {
             let fault = match self.conduct() {
                 Ok(ending) => return Some(ending),
@@ -53,13 +53,11 @@ impl Conductor {
             if !node.is_leading() {
                 break;
             }
-            let (remedy, failing_for) = {
-                let (mut trouble, now) = (self.trouble(), self.now());
-                (trouble.note(now, &fault), trouble.has_lasted(now))
-            };
-            self.post.tell_all(&Bulletin::Idle(failing_for));
+            let remedy = self.trouble().note(self.now(), &fault);
+            self.recall();
             let pause = match remedy {
                 Remedy::GiveUp => return Some(Ending::GivenUp(fault.error().clone())),
+                Remedy::Refuse => return Some(Ending::Refused(fault.error().clone())),
                 Remedy::Retry(pause) => pause,
                 Remedy::GiveWay => {
                     if self.post.listeners() > 1 {
@@ -125,7 +123,7 @@ impl Conductor {
             let new = Vec::from_iter(others.filter(|it| !asked.contains(it)));
             asked.retain(|&it| self.post.answer_of(it, errand).is_some());
             asked.extend(new.into_iter().take(OPINIONS - asked.len()));
-            self.post.hand_out(errand, asked.iter().map(|&it| (it, Errand::Survey)));
+            self.hand_out(errand, asked.iter().map(|&it| (it, Errand::Survey)));
             sleep(PAUSE_AFTER_ERROR);
             let opinion = |&process: &u64| match self.post.answer_of(process, errand)? {
                 Some(Answer::Ended(ended)) => Some(Some(ended.is_ok())),
@@ -158,7 +156,18 @@ impl Conductor {
                     let Some(up) = self.await_nodes(cluster, call)? else {
                         return Ok(Err(refusal.expect("only then does the wait end").0));
                     };
-                    (self.submit(cluster, jobs.len() as u64, inputs)?, up)
+                    match self.submit(cluster, jobs.len() as u64, inputs)? {
+                        Ok(job) => (job, up),
+                        Err(error) => {
+                            let up = up.min(self.post.listeners());
+                            if error.kind != ErrorKind::NoCapacity || up >= self.nodes {
+                                return Ok(Err(error));
+                            }
+                            tracing::info!("the job does not fit yet: {error}");
+                            refusal = Some((error, up));
+                            continue;
+                        }
+                    }
                 }
             };
             let following = Following::new(self.nodes, up, inputs.parent.is_some());
@@ -192,13 +201,14 @@ impl Conductor {
         }
     }
 
-    /// `earlier_jobs` is the key, so two processes that submit at once get one job.
+    /// `earlier_jobs` is the key, so two processes that submit at once get one job. The inner error is the
+    /// cluster's refusal, or says that the options do not suit the parent.
     fn submit(
         &self,
         cluster: &Blocking,
         earlier_jobs: u64,
         inputs: &Inputs,
-    ) -> Result<JobId, Fault> {
+    ) -> Result<Result<JobId>, Fault> {
         let order = self.run.order();
         let mut job = NewJob {
             key: Some(earlier_jobs),
@@ -211,7 +221,13 @@ impl Conductor {
             cluster.inherit_options(&mut job).await?;
             cluster.submit(&job, &data, &|_| {}).await
         };
-        Ok(cluster.run(submit).map_err(Fault::of_submission)?.job)
+        match cluster.run(submit) {
+            Ok(view) => Ok(Ok(view.job)),
+            Err(error) if matches!(error.kind, ErrorKind::BadInput | ErrorKind::NoCapacity) => {
+                Ok(Err(error))
+            }
+            Err(error) => Err(Fault::of_submission(error)),
+        }
     }
 
     /// The node has most of this process's memory.
@@ -227,8 +243,10 @@ impl Conductor {
         let folder = self.watchdog.watch(LONGEST_SURVEY, open).map_err(Fault::Own)?;
         if folder.manifest().provenance.fingerprint != parent.fingerprint {
             let changed = "the model of --warm-start has changed since its run began";
-            return Err(Fault::Own(Error::bad_input(changed)));
+            return Err(Fault::Changed(Error::bad_input(changed)));
         }
+        // A lack of room for that must not pass for a lack on the nodes.
+        folder.fetch_weights().map_err(Fault::Own)?;
         Ok(folder)
     }
 
@@ -240,7 +258,7 @@ impl Conductor {
         mut following: Following,
         inputs: &Inputs,
     ) -> Result<(Course, JobView), Fault> {
-        let mut said = String::new();
+        let (mut said, mut committed) = (String::new(), shown);
         loop {
             let view = cluster.run(cluster.job(job))?;
             let news = headline(&view);
@@ -249,8 +267,11 @@ impl Conductor {
                 view.error.iter().for_each(|error| tracing::warn!("{error}"));
                 said = news;
             }
-            if view.committed_epoch > shown {
+            if view.committed_epoch
+                > std::mem::replace(&mut committed, view.committed_epoch).max(shown)
+            {
                 self.trouble().end();
+                self.recall();
             }
             match following.advance(self.now(), &facts_of(&view), self.post.listeners()) {
                 Step::Wait => sleep(POLL),

@@ -10,7 +10,12 @@ use rotamax_base::Result;
 use rotamax_client::Blocking;
 use rotamax_wire::NodeSpec;
 
-use crate::{PinnedRun, bulletin::Post, decisions::Trouble, watchdog::Watchdog};
+use crate::{
+    PinnedRun,
+    bulletin::{Errand, ErrandId, Post},
+    decisions::Trouble,
+    watchdog::Watchdog,
+};
 
 pub(crate) struct Context {
     pub run: PinnedRun,
@@ -31,6 +36,16 @@ impl Context {
 
     pub fn trouble(&self) -> MutexGuard<'_, Trouble> {
         self.trouble.lock().unwrap()
+    }
+
+    /// Gives these processes errands, and all others none.
+    pub fn hand_out(&self, id: ErrandId, errands: impl IntoIterator<Item = (u64, Errand)>) {
+        self.post.post(id, errands, self.trouble().streak(self.now()));
+    }
+
+    /// Ends all errands, and tells everyone whether the run is in trouble.
+    pub fn recall(&self) {
+        self.hand_out(0, []);
     }
 
     /// Returns the nodes that are up and stay, but for those on this machine.

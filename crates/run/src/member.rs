@@ -25,6 +25,7 @@ use crate::{
 const TICK: Duration = Duration::from_millis(25);
 /// The leader stays this long at most for the others to hear of the end. They would elect another if it went first.
 const FAREWELL: Duration = Duration::from_secs(3);
+const LAST_WAIT: Duration = Duration::from_secs(8);
 
 /// What one look at the state has shown.
 enum Sight {
@@ -87,10 +88,10 @@ impl Member {
         match self.post.take_news() {
             Some(Bulletin::End(ending)) => return Ok(Some(ending)),
             Some(Bulletin::Errand(id, errand)) => self.errands.want(Some((id, errand))),
-            Some(Bulletin::Idle(failing_for)) => {
+            Some(Bulletin::Idle(streak)) => {
                 self.errands.want(None);
                 if !node.is_leading() {
-                    failing_for.into_iter().for_each(|it| self.context.trouble().hear_of(now, it));
+                    self.context.trouble().hear_of(now, streak);
                 }
             }
             None => {}
@@ -144,6 +145,13 @@ impl Member {
         node.abstain();
         self.post.tell_of_end(ending.clone());
         while node.is_leading() && self.post.listeners() > 1 && began.elapsed() < FAREWELL {
+            sleep(TICK);
+        }
+        // A former leader that has just woken has a draft to take back.
+        while self.conducting.as_ref().is_some_and(|it| !it.is_finished())
+            && !self.context.watchdog.is_hung()
+            && began.elapsed() < LAST_WAIT
+        {
             sleep(TICK);
         }
     }

@@ -191,7 +191,7 @@ impl<'a> Publisher<'a> {
                 let (draft, share) = (draft.clone(), share.clone());
                 (to.process, Errand::Share { round, job, draft, share, most_read_back_bytes })
             };
-            self.post().hand_out(id, shares.iter().map(errand));
+            self.context.hand_out(id, shares.iter().map(errand));
             Ok(id)
         };
         let shares = Vec::from_iter(helpers.iter().zip(deal(files, helpers.len())));
@@ -220,7 +220,7 @@ impl<'a> Publisher<'a> {
     fn find_witness(&self, fingerprint: Digest, helpers: &[&Helper]) -> Result<(), Setback> {
         let ask = |helper: &&Helper| {
             let id = random();
-            self.post().hand_out(id, [(helper.process, Errand::Witness(fingerprint))]);
+            self.context.hand_out(id, [(helper.process, Errand::Witness(fingerprint))]);
             self.await_answers(id, &[helper]).map(drop)
         };
         let mut answers = helpers.iter().take(MOST_WITNESSES).map(ask);

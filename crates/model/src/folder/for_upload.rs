@@ -76,6 +76,17 @@ impl ParentFolder {
         self.saved().block(class_block)
     }
 
+    /// If it is in a bucket, downloads its weights to `$TMPDIR` now, and not when they are first read.
+    pub fn fetch_weights(&self) -> Result<()> {
+        let files = self.saved().files();
+        let mut blocks = self
+            .manifest()
+            .class_blocks
+            .iter()
+            .filter(|_| files.is_in_bucket() && !self.manifest().is_dense());
+        blocks.try_for_each(|it| files.read_weights(it.file, 0, &mut []).map(drop))
+    }
+
     /// Returns how many [parts](Self::catalogue_parts) its catalogue has.
     pub fn part_count(&self) -> usize {
         match &self.0 {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rotamax_base::{Error, ErrorKind};
+use serde::{Deserialize, Serialize};
 
 const PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
@@ -10,6 +11,10 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const OWN_PATIENCE: Duration = Duration::from_secs(5);
 /// The machines exit once their leaders have been failing for this long.
 const PATIENCE: Duration = Duration::from_secs(5 * 60);
+/// A parent that has changed needs less, since only a stale copy on one machine can mislead.
+const PATIENCE_WITH_A_CHANGE: Duration = Duration::from_secs(15);
+/// Either takes at least this many faults, since one attempt may last longer than that.
+const FEWEST_FAULTS: u32 = 5;
 /// The command's paths are refused once no machine has reached them for this long.
 const TIME_FOR_OPINIONS: Duration = Duration::from_secs(10);
 
@@ -22,13 +27,19 @@ pub enum Fault {
     Own(Error),
     /// The same, and a second try is of no use, since others reach what this machine does not, or the other way round.
     Proven(Error),
-    /// The job's nodes have met it, at a place that may come back.
+    /// This machine finds another parent than was pinned.
+    Changed(Error),
+    /// Any leader would meet it, as when the job's nodes cannot reach a place, and yet it is no verdict.
     Job(Error),
 }
 
 impl From<Error> for Fault {
     fn from(error: Error) -> Self {
-        Self::Passing(error)
+        use ErrorKind::{BadInput, Damaged, Internal, NeedsRecovery};
+        match error.kind {
+            BadInput | Damaged | Internal | NeedsRecovery => Self::Job(error),
+            _ => Self::Passing(error),
+        }
     }
 }
 
@@ -40,7 +51,11 @@ impl Fault {
 
     /// Returns what has happened.
     pub fn error(&self) -> &Error {
-        let (Self::Passing(it) | Self::Own(it) | Self::Proven(it) | Self::Job(it)) = self;
+        let (Self::Passing(it)
+        | Self::Own(it)
+        | Self::Proven(it)
+        | Self::Changed(it)
+        | Self::Job(it)) = self;
         it
     }
 }
@@ -54,22 +69,24 @@ pub enum Remedy {
     GiveWay,
     /// Have all machines exit, and leave the state as it is.
     GiveUp,
+    /// The same, and blame the command.
+    Refuse,
 }
 
-/// The faults since the run last got further.
+/// The faults that a run's leaders have met since it last got further, but for outages.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Streak {
+    lasted: Duration,
+    faults: u32,
+}
+
+/// What one process knows of such faults.
 #[derive(Default)]
 pub struct Trouble {
-    /// When any leader first met one that is not an outage, and when one last did.
-    streak: Option<(Duration, Duration)>,
-    /// The same for this process's own errors.
-    own: Option<(Duration, Duration)>,
-}
-
-/// Adds a fault to a streak, and returns how long that has lasted. One after a long gap begins another.
-fn extend(streak: &mut Option<(Duration, Duration)>, now: Duration, gap: Duration) -> Duration {
-    let since = streak.filter(|it| now <= it.1 + gap).map_or(now, |it| it.0);
-    *streak = Some((since, now));
-    now - since
+    /// The streak as it was at some time.
+    streak: Option<(Streak, Duration)>,
+    /// When this process first met an error of its own, in its present turn.
+    own_since: Option<Duration>,
 }
 
 impl Trouble {
@@ -78,29 +95,37 @@ impl Trouble {
         if matches!(fault, Fault::Passing(_)) {
             return Remedy::Retry(PAUSE);
         }
+        let mut streak = Streak { lasted: Duration::ZERO, faults: 0 };
         // An outage is waited for, however long it lasts.
-        let lasted = match fault.error().kind {
-            ErrorKind::Unavailable => Duration::ZERO,
-            _ => extend(&mut self.streak, now, 3 * PATIENCE),
-        };
+        if fault.error().kind != ErrorKind::Unavailable {
+            streak = self.streak(now).unwrap_or(streak);
+            streak.faults += 1;
+            self.streak = Some((streak, now));
+        }
+        let has_lasted = |time| streak.lasted >= time && streak.faults >= FEWEST_FAULTS;
         match fault {
-            _ if lasted >= PATIENCE => Remedy::GiveUp,
-            Fault::Own(_) if extend(&mut self.own, now, 3 * PATIENCE) < OWN_PATIENCE => {
+            Fault::Changed(_) if has_lasted(PATIENCE_WITH_A_CHANGE) => Remedy::Refuse,
+            _ if has_lasted(PATIENCE) => Remedy::GiveUp,
+            Fault::Passing(_) | Fault::Job(_) => {
+                Remedy::Retry((streak.lasted / 4).clamp(PAUSE, LONGEST_PAUSE))
+            }
+            Fault::Own(_) | Fault::Changed(_)
+                if now < *self.own_since.get_or_insert(now) + OWN_PATIENCE =>
+            {
                 Remedy::Retry(PAUSE)
             }
-            Fault::Own(_) | Fault::Proven(_) => Remedy::GiveWay,
-            _ => Remedy::Retry((lasted / 4).clamp(PAUSE, LONGEST_PAUSE)),
+            _ => Remedy::GiveWay,
         }
     }
 
-    /// Returns for how long the leaders have been failing, for the others to [hear of](Self::hear_of).
-    pub fn has_lasted(&self, now: Duration) -> Option<Duration> {
-        self.streak.map(|it| now - it.0)
+    /// Returns the streak, for the others to [hear of](Self::hear_of).
+    pub fn streak(&self, now: Duration) -> Option<Streak> {
+        self.streak.map(|(it, at)| Streak { lasted: it.lasted + (now - at), ..it })
     }
 
-    /// Takes over the leader's streak, in case this process comes to lead.
-    pub fn hear_of(&mut self, now: Duration, lasted: Duration) {
-        self.streak = Some((now.saturating_sub(lasted), now));
+    /// Takes over what the leader knows, in case this process comes to lead.
+    pub fn hear_of(&mut self, now: Duration, streak: Option<Streak>) {
+        *self = Self { streak: streak.map(|it| (it, now)), own_since: None };
     }
 
     /// Notes that the run has got further.
@@ -164,12 +189,21 @@ mod tests {
         let (mut first, mut second, own) =
             (Trouble::default(), Trouble::default(), Fault::Own(denial()));
         assert_eq!(first.note(seconds(1000), &own), Remedy::Retry(PAUSE));
-        assert_eq!(first.note(seconds(1200), &own), Remedy::GiveWay);
-        second.hear_of(seconds(500), first.has_lasted(seconds(1200)).unwrap());
-        assert_eq!(second.note(seconds(510), &own), Remedy::Retry(PAUSE));
-        assert_eq!(second.note(seconds(610), &own), Remedy::GiveUp);
+        assert_eq!(first.note(seconds(1400), &own), Remedy::GiveWay);
+        second.hear_of(seconds(5), first.streak(seconds(1400)));
+        let remedies = [10, 20, 30].map(|time| second.note(seconds(time), &own));
+        assert_eq!(remedies, [Remedy::Retry(PAUSE), Remedy::GiveWay, Remedy::GiveUp]);
         first.end();
-        assert_eq!(first.note(seconds(1400), &own), Remedy::Retry(PAUSE));
+        second.hear_of(seconds(40), first.streak(seconds(1500)));
+        assert_eq!(second.note(seconds(50), &own), Remedy::Retry(PAUSE));
+    }
+
+    #[test]
+    fn a_parent_that_stays_changed_is_refused() {
+        let (mut trouble, changed) =
+            (Trouble::default(), Fault::Changed(Error::bad_input("changed")));
+        let remedies = [0, 4, 8, 12, 16].map(|time| trouble.note(seconds(time), &changed));
+        assert_eq!(remedies[3..], [Remedy::GiveWay, Remedy::Refuse]);
     }
 
     #[test]
