@@ -26,4 +26,13 @@ The plan was to pass every label that a user names through the map. That is wron
 So an entry records which of its map's labels were classes, and a parent or a judged model shows the same by its own classes. Where nothing shows it, the command asks. A branch and a weight simply pass
 through the map, since neither can remove a class.
 
+## Cost
+
+The hash made no difference that could be measured. These are the median and the range of five alternate runs of `train --threads 4` on an idle AMD EPYC, and the fingerprints were equal:
+
+| Seconds of ingest | Before | After |
+|---|---|---|
+| 3 million listings | 1.77 (1.62 to 1.84) | 1.74 (1.64 to 1.78) |
+| 2 million rows of numbered features | 1.32 (1.26 to 1.44) | 1.39 (1.27 to 1.48) |
+
 **Not done.** A week of added rows cannot be repeated once a later map merges two of its classes. It ends with status 2 in training, and changes nothing.

@@ -74,7 +74,9 @@ class Store:
                     f"{new.name} is not its job's last epoch; wait for that, or name this one"
                 )
             new = Model._temporary(new.save)
-        live = None if first else self.live
+        # A repeat restores the live model's copy, so it must not need that.
+        is_live = not first and json.loads(self._native.live())["fingerprint"] == new.fingerprint
+        live = new if is_live else None if first else self.live
         rows = _data.Scoring(format, table_version, label_map, by, skip_label, test_split)
         old = live._reading if live else None
         with (

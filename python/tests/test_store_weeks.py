@@ -98,6 +98,8 @@ def test_a_repeat_restores_the_live_models_copy(shop: Store) -> None:
         shutil.rmtree(lost)
         assert not command(*promote)["changed"]
         command("evaluate", "models", "test.csv")
+    shutil.rmtree(folder)
+    assert shop.promote("first", TEST)["event"] == "promoted"
     shutil.rmtree(folder / "weights")
     assert status("promote", "models", "models", "--test", "test.csv") == 1
 
@@ -152,6 +154,21 @@ def test_a_corrected_line_is_not_inherited(shop: Store) -> None:
     stale = shop.promote(train(2, warm_start=shop), TEST, week="w2")
     assert "renames `K1` to `K2`" in stale["reason"]
     assert week(shop, 2, warm_start=shop)["changed"] and "K1" in shop.live.labels
+
+
+def test_a_key_outlasts_a_later_map_but_not_a_correction(shop: Store, tidy_cluster: Path) -> None:
+    def submit() -> int:
+        options = {"earlier_label_map": shop, "skip_label": "K7", "label_weights": {"K6": 2}}
+        return client.submit("test.csv", key="w2", ngrams=1, **options).id
+
+    client = rotamax.Client(tidy_cluster)
+    shop.rename({"K0": "Cups"}, week="w2")
+    job = submit()
+    shop.rename({"Cups": "Mugs", "K6": "Pans", "K7": "To do"}, week="w3")
+    assert submit() == job
+    shop.rename({"K1": "Jugs"}, week="w2")
+    with pytest.raises(BadInputError, match="another value of `label_map`"):
+        submit()
 
 
 def test_a_weeks_own_map_is_applied_in_its_place(shop: Store) -> None:

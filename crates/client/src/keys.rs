@@ -68,16 +68,16 @@ impl Client {
         data: &Data,
     ) -> Result<Option<String>> {
         let then = &earlier.submission;
+        let options = job.options.with_labels_of(&then.options);
         let reading = match then.source {
             // Such a job has recorded the options with which its data was read, and not its own.
             Source::SameAs(_) => {
                 let chosen = self.job(earlier.job).await?.chosen_features;
                 let is_warm_start = then.config.parent.is_some();
-                let flag =
-                    job.options.difference_from(&then.options, chosen.as_deref(), is_warm_start);
+                let flag = options.difference_from(&then.options, chosen.as_deref(), is_warm_start);
                 flag.map(str::to_owned)
             }
-            _ => other_reading(&job.options, &then.options, then.config.recipe),
+            _ => other_reading(&options, &then.options, then.config.recipe),
         };
         let other = |what: &str| Ok(Some(format!("that job has {what}")));
         if !self.has_parent_of(then, job).await? {
@@ -233,10 +233,6 @@ fn other_reading(now: &ReadOptions, then: &ReadOptions, recipe: u32) -> Option<S
     // Before recipe 11 there was no choice of terms, and the same command now gets other ones.
     let mut ignored = Vec::from_iter((recipe < 11).then_some("terms"));
     ignored.extend(["own_label_map", "given_labels_hash", "label_names_hash"]);
-    // The job has what a store of models said of the labels then.
-    if now.given_labels_hash.is_some_and(|it| Some(it) == then.given_labels_hash) {
-        ignored.extend(["label_map", "skip_label", "mark_classes"]);
-    }
     other_key(&now, then, &ignored)
 }
 

@@ -281,7 +281,12 @@ fn pin_job(
         _ => Err(error),
     });
     let resolved = match checked.and_then(|()| patiently(begin)) {
-        Ok(resolved) => serde_json::to_value(resolved).expect("it is plain data"),
+        Ok(resolved) => {
+            let mut json = serde_json::to_value(&resolved).expect("it is plain data");
+            // A map's stored form lacks the pairs that undo a rename, and the parent's map is yet to be added.
+            json["label_map"] = resolved.label_map.pairs().collect();
+            json
+        }
         Err(error) => {
             sleep(TIME_FOR_OTHERS);
             return patiently(|| file.read())?.ok_or(error);
@@ -341,6 +346,10 @@ mod tests {
     use super::*;
 
     fn run_in(folder: &Path) -> PinnedRun {
+        run_with(folder, ReadOptions::default())
+    }
+
+    fn run_with(folder: &Path, options: ReadOptions) -> PinnedRun {
         let order = Order {
             data: vec!["s3://shop/rows".into()],
             out: folder.join("model").display().to_string(),
@@ -349,7 +358,15 @@ mod tests {
             stores: Vec::new(),
         };
         let state = State::open(&folder.join("state"), &[]).unwrap();
-        PinnedRun::open(state, order, 2, || Ok(ReadOptions::default())).unwrap()
+        PinnedRun::open(state, order, 2, || Ok(options.clone())).unwrap()
+    }
+
+    #[test]
+    fn a_pinned_label_map_still_undoes_its_parents_rename() {
+        let label_map = rotamax_sources::LabelMap::new([("Jugs".into(), "Jugs".into())]).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let run = run_with(folder.path(), ReadOptions { label_map, ..Default::default() });
+        assert!(run.order().job.options.label_map.keeps("Jugs"));
     }
 
     #[test]

@@ -14,7 +14,7 @@ mod weeks;
 
 use std::path::{Path, PathBuf};
 
-use rotamax_base::{Digest, Error, FormatVersion, Result};
+use rotamax_base::{Digest, Error, ErrorKind, FormatVersion, Result};
 use rotamax_sources::{Location, bucket::Key};
 
 use self::log::EntryLog;
@@ -166,7 +166,11 @@ impl ModelStore {
     pub(crate) fn append(&self, entry: &Entry) -> Result<bool> {
         self.root.check_conditions()?;
         self.log.append(entry.number, entry).map_err(|error| {
-            error.at("the change may or may not be recorded, so repeat the command")
+            // The store has just taken a write, so a refusal is its fault, and not the command's.
+            let kind =
+                if error.kind == ErrorKind::BadInput { ErrorKind::Unavailable } else { error.kind };
+            Error::new(kind, error.message)
+                .at("the change may or may not be recorded, so repeat the command")
         })
     }
 }

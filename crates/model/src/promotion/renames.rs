@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rotamax_base::{Error, Result};
+use rotamax_base::Result;
 use rotamax_sources::LabelMap;
 
 use super::{copies::Described, outcome::StoreOutcome};
@@ -87,7 +87,15 @@ impl ModelStore {
                     Described::at(&self.folder_of(model)).map_or(checked, |it| check_with(&it));
             }
         }
-        checked.map_err(|it| Error::bad_input(it.message).at(self.location()))
+        checked.map_err(|it| it.at(self.location()))?;
+        let unknown = Vec::from_iter(map.renames().filter(|it| !names.contains(it.0)));
+        if let Some((first, _)) = unknown.first() {
+            let (count, all) = (unknown.len(), map.renames().len());
+            tracing::warn!(
+                "the store knows nothing of {count} of the {all} old labels of the map, such as `{first}`"
+            );
+        }
+        Ok(())
     }
 
     /// Returns [`Entry::known_labels`] for the map of `entry`, which is the last of the `future`.

@@ -363,6 +363,22 @@ impl ReadOptions {
         self.label_map = both;
     }
 
+    /// Returns these options with what a store of models said of the labels to an `earlier` job, if that was given the
+    /// same store and maps, and none of its renames has been corrected since.
+    #[must_use]
+    pub fn with_labels_of(&self, earlier: &Self) -> Self {
+        let holds = |(old, new)| self.label_map.apply(old) == self.label_map.apply(new);
+        let mut options = self.clone();
+        if self.given_labels_hash.is_some_and(|it| Some(it) == earlier.given_labels_hash)
+            && earlier.label_map.renames().all(holds)
+        {
+            options.label_map = earlier.label_map.clone();
+            options.skip_labels.clone_from(&earlier.skip_labels);
+            options.mark_classes.clone_from(&earlier.mark_classes);
+        }
+        options
+    }
+
     /// Returns these options, with those that were not given taken from the model that a warm start
     /// begins from.
     #[must_use]
