@@ -11,12 +11,14 @@ with hashes of the options and the renames that the store did not have. These we
 | Question | Choice | Why not otherwise |
 |---|---|---|
 | Which hash of the rows | One of the cells | The hash of the terms changes with `--features-from` and with the recipe. The data's hash covers mapped labels, and with added rows the parent's features. |
-| Epochs and terms | They count only under the same recipe and parent | A model does not say whether they were given or chosen. |
+| Epochs and terms | They count only under the same recipe, parent and label map | A model does not say whether they were given or chosen. With those three equal, another fingerprint proves another job. |
 | Which maps count | For a rolled-back week only its own, and for the live one all up to it | A late map of an earlier week must not undo a roll-back, but it should reach the live model. |
 | An earlier release's entry | The rows of each class, from the copy | Closing the week would stop corrected labels. In doubt a rolled-back week stays out, and the live one may be replaced. |
 | No `--week` | Only rolled-back models and added rows count | A warm start on the same rows may be meant to improve the model. |
 
-**What failed.** A job adds the new names of its skipped labels to its options, and I first left out only the newest of them. The drawn year then revived week 22, whose skipped label had been renamed twice. The request now has one name for each skipped class.
+**What failed.** A job adds the new names of its skipped labels to its options, and I first left out only the newest of them. The drawn year then revived week 22, whose skipped label had been renamed twice. The request now keeps labels by name, and compares their newest names.
+
+A tester then broke the first version in ten ways. Three were jobs that differed in something which no hash covered, or only in what they had chosen. Two came from taking doubt about an earlier release's rows for a repeat without a week's name.
 
 ## What a renamed label means
 

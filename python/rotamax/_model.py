@@ -92,6 +92,7 @@ class Model:
         details = json.loads(native.details())
         self._shape: dict[str, int] = details["shape"]
         self._last_epoch: int = details["last_epoch"]
+        self._last_excluded: tuple[object, list[str]] = None, []
         self._is_unfinished = False  # Whether it was asked for as a job that has epochs to train.
         self.compaction: dict[str, Any] | None = details["compaction"]
         """For a compact file, its `checksum`, `bytes`, `prune` and numbers of weights."""
@@ -428,12 +429,18 @@ class Model:
         """
         self._native.save(model_place(folder), normalizers)
 
-    def _excluded(self, exclude: StrPath | Iterable[Any] | None) -> list[str] | None:
+    def _excluded(
+        self, exclude: StrPath | Iterable[Any] | None, separator: str | None
+    ) -> list[str] | None:
         """The labels to exclude. For a store's model, they follow the store's label maps."""
         labels = _data.excluded_labels(exclude)
-        if labels and self._folder is not None and set(labels).difference(self.labels):
-            return _native.names_to_exclude(os.fspath(self._folder), labels)
-        return labels
+        if not labels or self._folder is None:
+            return labels
+        asked, names = self._last_excluded
+        if asked != (labels, separator):
+            names = _native.names_to_exclude(os.fspath(self._folder), labels, separator)
+            self._last_excluded = (labels, separator), names
+        return names
 
     def _best(
         self,
@@ -457,7 +464,7 @@ class Model:
         top, rows = min(top, len(self.labels)), _inputs.queries(X, self._reading)
         limits = (
             None if within is None else _cells("within", within),
-            self._excluded(exclude),
+            self._excluded(exclude, label_separator),
         )
         best, (unseen, warning, bad_rows), own_labels = self._native.predict(
             rows, top, threads or 0, min_probability, label_separator, max_bad_rows, own, limits

@@ -47,12 +47,12 @@ def week(store: Store, number: int, seed: int | None = None, **options: Any) -> 
 def test_a_rolled_back_week_returns_only_with_other_rows_options_or_map(shop: Store) -> None:
     assert week(shop, 2)["event"] == "promoted"
     shop.rollback()
-    shop.rename({"K0": "Cups"}, week="w3")
-    assert "rolled back" in week(shop, 2)["reason"]
-    for options in {"seed": 7}, {"terms": "plain"}, {"epochs": 6}, {"C": 20}:
+    changes: list[dict[str, Any]] = [{"seed": 7}, {"terms": "plain"}, {"epochs": 6}, {"C": 20}]
+    for options in changes:
         assert week(shop, 2, **options)["event"] == "promoted"
         shop.rollback()
-        assert "rolled back" in week(shop, 2, **options)["reason"]
+    shop.rename({"K0": "Cups"}, week="w3")
+    assert all("rolled back" in week(shop, 2, **it)["reason"] for it in [{}, *changes])
     shop.rename({"K1": "Pans"}, week="w2")
     assert week(shop, 2)["changed"] and {"Cups", "Pans"} < set(shop.live.labels)
 
@@ -74,6 +74,72 @@ def test_added_rows_are_not_learnt_twice(shop: Store, name: str | None) -> None:
     assert [add(name)["changed"] for _ in range(2)] == [True, False]
     assert "learnt them already" in add("w3")["reason"]
     assert shop.rollback()["live"]["week"] == "w1"
+
+
+def test_rows_are_not_added_to_a_model_whose_parent_has_learnt_them(shop: Store) -> None:
+    outcomes = [shop.promote(train(it, warm_start=shop, new_rows="add"), TEST) for it in (2, 3, 2)]
+    assert [it["changed"] for it in outcomes] == [True, True, False]
+    assert "learnt them already" in outcomes[-1]["reason"]
+
+
+def test_a_week_with_another_weight_or_skipped_label_is_judged(shop: Store) -> None:
+    week(shop, 2, label_weights={"K1": 2})
+    shop.rename({"K0": "Cups"}, week="w3")
+    assert not week(shop, 2, label_weights={"K1": 2})["changed"]
+    assert week(shop, 2, label_weights={"K2": 2})["changed"]
+    assert week(shop, 2, warm_start=shop, skip_label="K3")["changed"]
+
+
+def test_a_week_with_mended_groups_is_judged(shop: Store) -> None:
+    for sellers, later in (50, {"K0": "Cups"}), (200, {"K0": "Mugs"}):
+        shop.rename({}, week="w2")
+        shop.rename(later, week="w3")
+        rows = listings(2000, 2).assign(seller=lambda it, count=sellers: it.index % count)
+        model = rotamax.train(rows, ngrams=1, group_column="seller", earlier_label_map=shop)
+        assert shop.promote(model, TEST, week="w2")["changed"]
+
+
+def test_a_merge_that_changes_a_jobs_choices_revives_no_week(shop: Store) -> None:
+    rows = pd.concat([listings(2000, 1), listings(80, 2)])
+
+    def run() -> dict[str, Any]:
+        model = rotamax.train(rows, warm_start=shop, earlier_label_map=shop, new_rows="replace")
+        return shop.promote(model, TEST, week="w2")
+
+    assert run()["event"] == "promoted"
+    shop.rollback()
+    shop.rename(dict.fromkeys(["K1", "K2", "K3", "K4"], "K0"), week="w3")
+    assert "rolled back" in run()["reason"]
+
+
+def test_a_class_of_a_rolled_back_week_outlasts_a_skipped_label(shop: Store) -> None:
+    week(shop, 2, names={"K1": "Cups"}, skip_label="K0")
+    if shop.history()[-1]["event"] == "promoted":
+        shop.rollback()
+    shop.rename({"K0": "Cups"}, week="w3")
+    assert "Cups" in train(3, {"K1": "Cups"}, earlier_label_map=shop, skip_label="K0").labels
+
+
+def test_exclusions_follow_splits_branches_and_roll_backs(shop: Store) -> None:
+    def answers(*exclude: str) -> set[str]:
+        found = shop.live.predict(TEST, top=1, exclude=exclude, label_separator=" > ")
+        return set(found.labels[:, 0])
+
+    def promote(name: str, lines: dict[str, Any], names: dict[str, str]) -> None:
+        shop.rename(lines, week=name)
+        rows, test = (it.replace({"label": names}) for it in (listings(2000, 2), TEST))
+        model = rotamax.train(rows, ngrams=1, earlier_label_map=shop)
+        assert shop.promote(model, test, week=name)["event"] == "promoted"
+
+    names = {f"K{it}": f"{'Home' if it < 4 else 'Toys'} > K{it}" for it in range(8)}
+    toys = {it for it in names.values() if "Toys" in it}
+    promote("w2", names | {"K1": "Home > K0"}, {})
+    promote("w3", {"Home > K0": ["Home > K0", "Home > K1"]}, names)
+    assert answers("Home > K0") == toys | {"Home > K2", "Home > K3"}
+    promote("w4", {it: it.replace("Home", "Living") for it in set(names.values()) - toys}, names)
+    assert answers("Home") == answers("Living") == toys
+    shop.rollback()
+    assert answers("Living") == toys and "Home > K2" not in answers("Living > K2")
 
 
 def test_a_roll_back_passes_the_models_that_were_rolled_back(shop: Store) -> None:

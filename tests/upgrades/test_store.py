@@ -1,5 +1,7 @@
 """Each release's store of models. Its first model is live again, after a rollback of the second."""
 
+import re
+import shutil
 from pathlib import Path
 from typing import Any
 
@@ -82,3 +84,16 @@ def test_a_repeat_of_the_rolled_back_week_stays_out_under_this_release(entries: 
     assert repeat.status == 5 and run("history", "store")["entries"][-1]["event"] == "rolled_back"
     run("train", "data/train.csv", "data/later.csv", *job)
     assert run("promote", "new", *GATE, "--week", "week-2")["changed"]
+
+
+def test_without_a_week_a_deleted_model_that_was_rolled_back_stops_no_other(
+    entries: list[Any],
+) -> None:
+    if any(it.get("request") for it in entries):
+        pytest.skip("this release has recorded its jobs' rows")
+    for file in Path("store/log").iterdir():
+        file.write_text(re.sub(r'"week": "[^"]*"', '"week": null', file.read_text()))
+    shutil.rmtree(f"store/models/{entries[2]['model']['id']}")
+    job = [*TABLE, "--earlier-label-map", "store", "--out", "new"]
+    run("train", "data/train.csv", "data/later.csv", *job)
+    assert run("promote", "new", *GATE)["event"] == "promoted"

@@ -14,6 +14,7 @@ use serde::Deserialize;
 use crate::{
     history::{History, ModelStore, joined},
     promotion::Described,
+    restriction::is_at,
 };
 
 /// One value of `--earlier-label-map`.
@@ -40,33 +41,42 @@ pub struct EarlierMaps {
 
 /// What a store's maps have made of a label.
 struct Lineage {
-    /// The label, and each name that its class has been given since.
+    /// The label, and each name that its class or a part of it has been given since.
     names: Vec<String>,
-    /// The label of the class that it has then been merged into, if it has.
-    merged_into: Option<String>,
+    /// Those of them that no map has followed further.
+    present: Vec<String>,
+    /// The labels of the other classes that it has been merged into.
+    merged_into: Vec<String>,
 }
 
 /// Follows each of some labels through a store's maps, for as long as the entries show what a map has done to it.
 /// Labels that are merged only with each other count as renamed.
 fn lineages(labels: &[String], history: &History) -> Result<Vec<Lineage>> {
-    let begin = |it: &String| Lineage { names: vec![standard_label(it)], merged_into: None };
-    let mut lineages = Vec::from_iter(labels.iter().map(begin));
+    let begin = |it: String| Lineage {
+        names: vec![it.clone()],
+        present: vec![it],
+        merged_into: Vec::new(),
+    };
+    let mut lineages = Vec::from_iter(labels.iter().map(|it| begin(standard_label(it))));
     for (entry, map) in history.label_maps(None)? {
-        let followed =
-            lineages.iter().filter(|it| it.merged_into.is_none()).filter_map(|it| it.names.last());
-        let followed = BTreeSet::from_iter(followed.cloned());
+        let followed = BTreeSet::from_iter(lineages.iter().flat_map(|it| it.present.clone()));
         let others = entry.known_labels.iter().filter(|it| !followed.contains(*it));
         let classes = BTreeSet::from_iter(others.map(|it| map.apply(it)));
-        for Lineage { names, merged_into } in &mut lineages {
-            let name = &names[names.len() - 1];
-            if let Some(class) = merged_into {
-                *class = map.apply(class).to_owned();
-            } else if let Some(new) =
-                map.new_name(name).filter(|_| entry.known_labels.binary_search(name).is_ok())
-            {
-                match classes.contains(new) {
-                    true => *merged_into = Some(new.to_owned()),
-                    false => names.push(new.to_owned()),
+        for Lineage { names, present, merged_into } in &mut lineages {
+            merged_into.iter_mut().for_each(|it| *it = map.apply(it).to_owned());
+            for name in std::mem::take(present) {
+                let next = match map.splits().get(&name) {
+                    _ if entry.known_labels.binary_search(&name).is_err() => vec![name],
+                    Some(parts) => parts.iter().cloned().collect(),
+                    None => vec![map.apply(&name).to_owned()],
+                };
+                for new in next {
+                    if classes.contains(&*new) && !followed.contains(&new) {
+                        merged_into.push(new);
+                    } else if !present.contains(&new) {
+                        names.extend((!names.contains(&new)).then(|| new.clone()));
+                        present.push(new);
+                    }
                 }
             }
         }
@@ -128,7 +138,7 @@ impl EarlierMaps {
         }
         options.inherit_label_map(&all);
         for history in &self.stores {
-            for Lineage { names, merged_into } in lineages(&options.skip_labels, history)? {
+            for Lineage { names, merged_into, .. } in lineages(&options.skip_labels, history)? {
                 let new = Vec::from_iter(
                     names.into_iter().skip(1).filter(|it| !options.skip_labels.contains(it)),
                 );
@@ -141,34 +151,76 @@ impl EarlierMaps {
 }
 
 impl ModelStore {
-    /// Returns a list of labels to exclude, with the names that their classes have in one of the store's models. A label
-    /// that has been merged into a class which is not on the list is left out. `model` is called only if it matters.
+    /// Returns a list of labels to exclude, or with a `separator` of branches, with the names that their classes have in
+    /// one of the store's models. That may be older than the list, or newer. A label that has been merged into a class
+    /// which is not on the list is left out. `model` is called only if the store has a map.
     pub fn names_to_exclude(
         &self,
         labels: Vec<String>,
+        separator: Option<&str>,
         model: impl FnOnce() -> Result<CatalogueHeader>,
     ) -> Result<Vec<String>> {
-        let lineages = lineages(&labels, &self.history()?)?;
-        if lineages.iter().all(|it| it.names.len() == 1 && it.merged_into.is_none()) {
-            return Ok(labels);
-        }
+        let history = self.history()?;
+        let Some(map) = history.joined_map(None)? else { return Ok(labels) };
         let model = model()?;
-        let classes = BTreeSet::from_iter(model.labels());
-        let present = |(label, Lineage { names, merged_into }): (String, Lineage)| {
-            let found = Vec::from_iter(names.into_iter().filter(|it| classes.contains(it)));
-            if found.is_empty() && merged_into.is_none() { vec![label] } else { found }
+        let classes = BTreeSet::from_iter(model.labels().iter().map(String::as_str));
+        let classes_at = |name: &str| {
+            let from = classes.range::<&str, _>(name..).take_while(|it| it.starts_with(name));
+            from.filter(|it| is_at(it, name, separator)).count()
         };
-        Ok(labels.into_iter().zip(lineages).flat_map(present).collect())
+        // The classes that later maps rename, by their new names.
+        let outdated =
+            BTreeSet::from_iter(classes.iter().filter_map(|&it| Some((map.new_name(it)?, it))));
+        // A branch that the model lacks stands for the labels that were under it.
+        let followed = Vec::from_iter(labels.iter().map(|it| standard_label(it)).map(|name| {
+            let former = map.renames_starting(&name).map(|it| it.0);
+            let former = former
+                .filter(|it| *it != name && is_at(it, &name, separator) && classes_at(&name) == 0);
+            [name.clone()].into_iter().chain(former.map(str::to_owned)).collect::<Vec<_>>()
+        }));
+        let (mut lineages, mut names) =
+            (lineages(&followed.concat(), &history)?.into_iter(), Vec::new());
+        for (label, followed) in labels.into_iter().zip(&followed) {
+            let (own, name) =
+                (Vec::from_iter(lineages.by_ref().take(followed.len())), &*followed[0]);
+            let found = own
+                .iter()
+                .flat_map(|it| &it.names)
+                .filter(|it| *it != name && classes.contains(&***it));
+            let mut found = Vec::from_iter(found.cloned());
+            let has_classes = classes_at(name) > 0;
+            if !has_classes && found.is_empty() {
+                let now = own[0].present.first().map_or(name, String::as_str);
+                let earlier = outdated.range((now, "")..).take_while(|it| it.0.starts_with(now));
+                found.extend(
+                    earlier.filter(|it| is_at(it.0, now, separator)).map(|it| it.1.to_owned()),
+                );
+            }
+            // What the store cannot follow stays on the list, and is judged by the model's own map.
+            let is_followed = |it: &Lineage| it.names.len() > 1 || !it.merged_into.is_empty();
+            let is_replaced = match &own[..] {
+                [only] => !found.is_empty() || !only.merged_into.is_empty(),
+                all => all[1..].iter().all(is_followed),
+            };
+            names.extend((has_classes || !is_replaced).then_some(label).into_iter().chain(found));
+        }
+        Ok(names)
     }
 }
 
 /// Does what [`ModelStore::names_to_exclude`] does, if `path` is a store or one of its copies.
-pub fn names_to_exclude_at(path: &Path, labels: Vec<String>) -> Result<Vec<String>> {
+pub fn names_to_exclude_at(
+    path: &Path,
+    labels: Vec<String>,
+    separator: Option<&str>,
+) -> Result<Vec<String>> {
     // What cannot be looked at now fails with its reason when it is opened.
     let store_at = |place: &Path| ModelStore::found_at(place).ok()?;
     let find = || store_at(path).or_else(|| store_at(ModelStore::place_around(path)?));
     match (!labels.is_empty()).then(find).flatten() {
-        Some(store) => store.names_to_exclude(labels, || Ok(Described::at(path)?.header)),
+        Some(store) => {
+            store.names_to_exclude(labels, separator, || Ok(Described::at(path)?.header))
+        }
         None => Ok(labels),
     }
 }

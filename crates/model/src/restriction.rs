@@ -97,11 +97,20 @@ fn is_below(label: &str, branch: usize, separator: &str) -> bool {
     [rest, rest.trim_start()].iter().any(|it| it.is_empty() || it.starts_with(separator))
 }
 
+/// Whether `label` is `name` or, with a `separator`, is below it.
+pub(crate) fn is_at(label: &str, name: &str, separator: Option<&str>) -> bool {
+    label == name
+        || separator.is_some_and(|it| label.starts_with(name) && is_below(label, name.len(), it))
+}
+
 /// Returns the classes into which the model's label map has turned the labels at or below a former `name`.
 fn classes_once_at(name: &str, separator: Option<&str>, model: &Catalogue) -> Vec<u32> {
     let name = standard_label(name);
-    let is_at = |old: &str| separator.map_or(old == name, |it| is_below(old, name.len(), it));
-    let renames = model.options().label_map.renames_starting(&name).filter(|it| is_at(it.0));
+    let renames = model
+        .options()
+        .label_map
+        .renames_starting(&name)
+        .filter(|it| is_at(it.0, &name, separator));
     BTreeSet::from_iter(renames.filter_map(|it| model.class_of(it.1))).into_iter().collect()
 }
 

@@ -106,8 +106,13 @@ fn read_label_map(py: Python, path: PathBuf) -> PyResult<String> {
 
 /// Returns the names that excluded labels have in the model at `path`, if that is a store's.
 #[pyfunction]
-fn names_to_exclude(py: Python, path: PathBuf, labels: Vec<String>) -> PyResult<Vec<String>> {
-    task::on_path(py, &path, |path| rotamax_model::names_to_exclude_at(path, labels))
+fn names_to_exclude(
+    py: Python,
+    path: PathBuf,
+    labels: Vec<String>,
+    separator: Option<&str>,
+) -> PyResult<Vec<String>> {
+    task::on_path(py, &path, |path| rotamax_model::names_to_exclude_at(path, labels, separator))
 }
 
 #[pyfunction]

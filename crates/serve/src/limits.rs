@@ -38,7 +38,11 @@ impl Limits {
             return Ok(Exclusions::default());
         };
         let labels = match &self.store {
-            Some(store) => store.names_to_exclude(list.clone(), || Ok(model.header().clone()))?,
+            Some(store) => store.names_to_exclude(
+                list.clone(),
+                self.given.label_separator.as_deref(),
+                || Ok(model.header().clone()),
+            )?,
             None => list.clone(),
         };
         let is_known = *self.known_list.lock().unwrap() == list;

@@ -87,7 +87,7 @@ pub struct Entry {
     pub week_place: Option<WeekPlace>,
     /// The label map that was given. It replaces an earlier one of the same week.
     pub label_map: Option<LabelPairs>,
-    /// If the map is new, those of its labels that the model from before its week has, in order. They show which of
+    /// If the map is new, those of its labels that the models from before its week have, in order. They show which of
     /// its lines rename a class, and which merge one into another.
     #[serde(default)]
     pub known_labels: Vec<String>,

@@ -18,20 +18,39 @@ pub enum WeekPlace {
 
 /// A week's name, cut into its numbers and the texts round them.
 struct Name<'a> {
-    texts: Vec<&'a [u8]>,
+    /// The text before each number, and the one after the last.
+    texts: Vec<&'a str>,
     numbers: Vec<&'a str>,
 }
 
+fn is_year(number: &str) -> bool {
+    number.len() == 4 && number.starts_with("20")
+}
+
 impl<'a> Name<'a> {
-    fn of(name: &'a str) -> Self {
-        let is_other = |it: char| !it.is_ascii_digit();
-        let texts = name.as_bytes().split(u8::is_ascii_digit).filter(|it| !it.is_empty());
-        let numbers = name.split(is_other).filter(|it| !it.is_empty());
-        Self { texts: texts.collect(), numbers: numbers.collect() }
+    fn of(mut rest: &'a str) -> Self {
+        let mut name = Self { texts: Vec::new(), numbers: Vec::new() };
+        while let Some(start) = rest.find(|it: char| it.is_ascii_digit()) {
+            let end = start + rest[start..].bytes().take_while(u8::is_ascii_digit).count();
+            name.texts.push(&rest[..start]);
+            name.numbers.push(&rest[start..end]);
+            rest = &rest[end..];
+        }
+        name.texts.push(rest);
+        name
     }
 
-    fn has_form_of(&self, other: &Self) -> bool {
-        self.texts == other.texts && self.numbers.len() == other.numbers.len()
+    /// Whether it has a date such as `06-02-2027`, which may start with the day or with the month.
+    fn ends_a_date_with_its_year(&self) -> bool {
+        (2..self.numbers.len()).any(|year| {
+            let (first, separator) = (year - 2, self.texts[year]);
+            let follows_a_year =
+                first > 0 && is_year(self.numbers[first - 1]) && self.texts[first] == separator;
+            is_year(self.numbers[year])
+                && self.numbers[first..year].iter().all(|it| it.len() <= 2)
+                && self.texts[year - 1] == separator
+                && !follows_a_year
+        })
     }
 
     /// Two names of one form have an order if they differ in one number, or only from a year on, as `2026-W52`
@@ -40,8 +59,9 @@ impl<'a> Name<'a> {
         let orders = self.numbers.iter().zip(&other.numbers).map(|(a, b)| compare_names(a, b));
         let mut differences = orders.enumerate().filter(|it| it.1.is_ne());
         let (first, order) = differences.next()?;
-        let year = self.numbers.iter().rposition(|it| it.len() == 4 && it.starts_with("20"));
-        (differences.next().is_none() || year.is_some_and(|it| it <= first)).then_some(order)
+        let starts_with_year = self.numbers[..=first].iter().any(|it| is_year(it))
+            && !self.ends_a_date_with_its_year();
+        (differences.next().is_none() || starts_with_year).then_some(order)
     }
 }
 
@@ -51,7 +71,7 @@ impl WeekPlace {
     pub(super) fn of(week: &str, weeks: &[&str]) -> Self {
         let name = Name::of(week);
         let others = weeks.iter().map(|&it| (it, Name::of(it)));
-        let others = Vec::from_iter(others.filter(|it| it.1.has_form_of(&name)));
+        let others = Vec::from_iter(others.filter(|it| it.1.texts == name.texts));
         let is_less = |a: &Name, b: &Name| a.order(b) == Some(Ordering::Less);
         let mut neighbours = others.windows(2).rev().take_while(|it| !is_less(&it[1].1, &it[0].1));
         let around = neighbours.find(|it| is_less(&it[0].1, &name) && is_less(&name, &it[1].1));
@@ -81,6 +101,13 @@ mod tests {
             ("w-1/v2 w-3/v2", "w-2/v2", Some("w-3/v2")),
             ("2026-12-20 2027-01-03", "2026-12-27", Some("2027-01-03")),
             ("2026-W51 2027-W01", "2026-W52", Some("2027-W01")),
+            (
+                "2027/01/2027-01-23 2027/02/2027-02-06",
+                "2027/01/2027-01-30",
+                Some("2027/02/2027-02-06"),
+            ),
+            ("2027-01-23_2015 2027-02-06_2010", "2027-01-30_2003", Some("2027-02-06_2010")),
+            ("2027/01/23 2027/02/06", "2027/01/30", Some("2027/02/06")),
             ("w-52 w-01 w-03", "w-02", Some("w-03")),
             ("/shop/w-1 /shop/w-2 w-2", "/shop/w-3", None),
             ("w-52 w-53", "w-01", None),

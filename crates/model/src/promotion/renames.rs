@@ -6,7 +6,7 @@ use rotamax_base::Result;
 use rotamax_sources::LabelMap;
 
 use super::{copies::Described, outcome::StoreOutcome};
-use crate::history::{Entry, History, ModelStore, StoreEvent, joined};
+use crate::history::{Entry, History, KeptModel, ModelStore, StoreEvent, joined};
 
 /// A map's labels are looked for in this many of the newest models, which need not have been live.
 const MOST_MODELS_SEARCHED: usize = 8;
@@ -100,24 +100,40 @@ impl ModelStore {
 
     /// Returns [`Entry::known_labels`] for the map of `entry`, which is the last of the `future`.
     fn known_labels(&self, entry: &Entry, map: &LabelMap, future: &History) -> Result<Vec<String>> {
-        let is_earlier = |it: &&Entry| {
-            it.live
-                .week
+        let is_earlier = |it: &&KeptModel| {
+            it.week
                 .as_ref()
                 .zip(entry.week.as_ref())
                 .is_none_or(|(its, own)| future.is_before(its, own))
         };
-        let earlier = future.way_back().into_iter().rfind(is_earlier);
-        // Its copy may have been deleted, and nothing is then known.
-        let Some(model) = earlier.and_then(|it| Described::at(&self.folder_of(&it.live)).ok())
-        else {
-            return Ok(Vec::new());
-        };
         let maps =
             future.label_maps(None)?.into_iter().take_while(|it| it.0.number != entry.number);
         let before = joined(maps.map(|it| it.1)).unwrap_or_default();
-        let labels = model.labels().map(|it| before.apply(it)).filter(|it| map.mentions(it));
-        Ok(BTreeSet::from_iter(labels).into_iter().map(str::to_owned).collect())
+        // A copy may have been deleted, and nothing is then known of it.
+        let labels_of = |model: &KeptModel| {
+            let copy = Described::at(&self.folder_of(model)).ok();
+            BTreeSet::from_iter(
+                copy.iter().flat_map(Described::labels).map(|it| before.apply(it).to_owned()),
+            )
+        };
+        let served = future.way_back().into_iter().rfind(|it| is_earlier(&&it.live));
+        let mut known = served.map(|it| labels_of(&it.live)).unwrap_or_default();
+        let later = future.entries().iter().skip(served.map_or(0, |it| it.number as usize));
+        let later = later
+            .filter(|it| it.event != StoreEvent::RolledBack)
+            .filter_map(|it| it.model.as_ref());
+        // A week that was stopped or rolled back may have brought classes. But its model may also have the new names
+        // already, so a new name counts only beside a label that gets it.
+        for labels in later.filter(is_earlier).rev().take(MOST_MODELS_SEARCHED).map(labels_of) {
+            for (old, new) in map.renames().filter(|it| labels.contains(it.0)) {
+                known.extend(
+                    [old, new].into_iter().filter(|it| labels.contains(*it)).map(str::to_owned),
+                );
+            }
+        }
+        let is_named =
+            |it: &String| map.mentions(it) || map.keeps(it) || map.splits().contains_key(it);
+        Ok(known.into_iter().filter(is_named).collect())
     }
 
     /// Returns the entry that would record a week and its map. It fails if the map is new, and cannot be right.

@@ -6,7 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use rotamax_base::{Error, ErrorKind, Result};
+use rotamax_algorithm::RowSketch;
+use rotamax_base::{Digest, Error, ErrorKind, Result};
 use rotamax_features::CatalogueHeader;
 use rotamax_sources::LabelMap;
 
@@ -51,13 +52,44 @@ enum SameRows {
     Perhaps,
 }
 
-fn rows_by_label<'a>(header: &'a CatalogueHeader, map: &'a LabelMap) -> BTreeMap<&'a str, u64> {
-    let mut rows = BTreeMap::new();
-    for (label, class) in header.labels().iter().zip(&header.stats().classes) {
-        *rows.entry(map.apply(label)).or_default() += class.rows;
+/// The number of rows of each class, and their sketch, if the model has one.
+fn rows_by_label<'a>(
+    header: &'a CatalogueHeader,
+    map: &'a LabelMap,
+) -> BTreeMap<&'a str, (u64, RowSketch)> {
+    let mut totals = BTreeMap::<_, (u64, RowSketch)>::new();
+    for (class, (label, stats)) in header.labels().iter().zip(&header.stats().classes).enumerate() {
+        let (rows, sketch) = totals.entry(map.apply(label)).or_default();
+        *rows += stats.rows;
+        header.sketches.get(class).into_iter().for_each(|&it| sketch.add(it));
     }
-    rows.retain(|_, rows| *rows > 0);
-    rows
+    totals.retain(|_, total| total.0 > 0);
+    totals
+}
+
+/// Compares the rows of two models by what earlier releases have recorded. Sketches are of the rows' terms, so they
+/// may differ for the same rows.
+fn compare_rows(ours: &CatalogueHeader, theirs: &CatalogueHeader, map: &LabelMap) -> SameRows {
+    let [own, other] = [ours, theirs].map(|it| rows_by_label(it, map));
+    if own == other && !ours.sketches.is_empty() {
+        return SameRows::Yes;
+    }
+    let [own, other] = [own, other]
+        .map(|it| Vec::from_iter(it.into_iter().map(|(label, total)| (label, total.0))));
+    if own == other { SameRows::Perhaps } else { SameRows::No }
+}
+
+/// Returns the models whose rows a job's are added to: its parent, and so on for as long as each has added its own.
+fn added_to(request: &JobRequest, history: &History) -> Vec<Digest> {
+    let (mut models, mut child) = (Vec::new(), Some(request));
+    // A parent was promoted before its child.
+    for (entry, kept) in history.models(StoreEvent::Promoted) {
+        if child.is_some_and(|it| it.adds_rows && it.parent == Some(kept.fingerprint)) {
+            models.push(kept.fingerprint);
+            child = entry.request.as_ref();
+        }
+    }
+    models
 }
 
 fn taken_out_of_use(entry: &Entry, kept: &KeptModel) -> String {
@@ -85,13 +117,10 @@ impl ModelStore {
                     copy => Some(copy?),
                 };
                 request = request.or(copy.as_ref().map(|it| it.request(offer.label_map)));
-                let counts = |it| rows_by_label(it, offer.label_map);
                 match copy {
                     _ if entry.live.data_hash == offer.model.provenance.data_hash => SameRows::Yes,
-                    Some(ref it) if counts(&it.header) != counts(&offer.model.header) => {
-                        SameRows::No
-                    }
-                    _ => SameRows::Perhaps,
+                    Some(it) => compare_rows(&offer.model.header, &it.header, offer.label_map),
+                    None => SameRows::Perhaps,
                 }
             }
         };
@@ -111,28 +140,38 @@ impl ModelStore {
             Some((entry, kept)) => return Ok(Novelty::Spent(taken_out_of_use(entry, kept))),
             None => {}
         }
-        let way_back = history.way_back();
+        let (way_back, added_to) = (history.way_back(), added_to(request, history));
         for (entry, kept) in promotions() {
             let (is_parent, is_of_week) =
                 (request.parent == Some(kept.fingerprint), kept.week.as_deref() == week);
-            let adds_to_it = is_parent && provenance.config.adds_rows();
+            let adds_to_it = added_to.contains(&kept.fingerprint);
             // Without a week, a job on the same rows may be meant to improve on a model that nobody has rolled back.
-            let may_repeat =
-                is_of_week && (week.is_some() || adds_to_it || !way_back.contains(&entry));
+            let may_repeat = is_of_week
+                && (week.is_some() || (adds_to_it && is_parent) || !way_back.contains(&entry));
             if !may_repeat && !adds_to_it {
                 continue;
             }
             let (earlier, then) = (self.earlier_job(entry, offer)?, history.until(entry));
+            // Only the name of its week can make up for a hash of the rows.
+            let has_its_rows = earlier.rows == SameRows::Yes
+                || (earlier.rows == SameRows::Perhaps && is_of_week && week.is_some());
             let has_own_map = match week {
                 Some(week) => then.map_of(week) == future.map_of(week),
                 None => offer.entry.label_map.is_none() || offer.entry.label_map == entry.label_map,
             };
+            let has_options_of = |it: &JobRequest| match is_parent {
+                // A warm start from the week's own model repeats it, however it is trained.
+                true => {
+                    kept.data_hash == provenance.data_hash
+                        || (it.reads_as(request, offer.label_map) && it.terms == request.terms)
+                }
+                false => it.may_have_options_of(request, offer.label_map),
+            };
             let is_asked_again = may_repeat
-                && earlier.rows != SameRows::No
+                && has_its_rows
                 && has_own_map
                 && earlier.request.is_none_or(|it| {
-                    (is_parent || it.has_options_of(request))
-                        && it.has_renames_of(request, offer.label_map)
+                    has_options_of(&it) && it.has_renames_of(request, offer.label_map)
                 });
             if is_asked_again && kept.id != live.id {
                 return Ok(Novelty::Spent(format!(
@@ -147,12 +186,10 @@ impl ModelStore {
             {
                 return Ok(Novelty::Live(entry));
             }
-            if adds_to_it
-                && (earlier.rows == SameRows::Yes
-                    || is_of_week && earlier.rows == SameRows::Perhaps)
-            {
+            if adds_to_it && has_its_rows {
                 return Ok(Novelty::Spent(format!(
-                    "its rows were added to model {}, which had learnt them already; roll that back, and train again",
+                    "its rows were added to those of model {}, which had learnt them already; to learn them anew, go back to a \
+                     model before that one",
                     kept.fingerprint.short()
                 )));
             }

@@ -445,15 +445,18 @@ impl<'a> PieceReader<'a> {
                 Ok(true) => {
                     respell_label(&mut row.label, self.uncomposed_text);
                     let label = self.hash_of_rows.map_or(0, |_| xxh3_64(row.label.as_bytes()));
-                    let is_kept = self.complete(row);
-                    if is_kept {
+                    let is_wanted = self.complete(row);
+                    if self.filter.splits_off(row) {
+                        continue;
+                    }
+                    if is_wanted {
                         row.tidy().map_err(ReadError::BadRow)?;
                     }
                     if let Some(sum) = &mut self.hash_of_rows {
                         let has_cells = !self.decoder.has_label_names();
                         *sum = sum.wrapping_add(row.hash_as_read(label, has_cells));
                     }
-                    if is_kept {
+                    if is_wanted {
                         return Ok(true);
                     }
                 }
@@ -468,7 +471,7 @@ impl<'a> PieceReader<'a> {
         }
     }
 
-    /// Gives a row its group and its final label. Returns false if it is to be left out.
+    /// Gives a row its group and its final label. Returns false if that label is skipped.
     #[inline]
     fn complete(&mut self, row: &mut RawRow) -> bool {
         if self.reads_group {
@@ -490,10 +493,10 @@ impl<'a> PieceReader<'a> {
         if is_skipped_by_name {
             self.note_all(Clues::of(Clue::SkippedLabel));
         }
-        !(is_skipped || is_skipped_by_name || self.filter.splits_off(row))
+        !(is_skipped || is_skipped_by_name)
     }
 
-    /// Returns the sum of a hash of each row since the last call, with the rows that were left out. No label map and no
+    /// Returns the sum of a hash of each row since the last call, with those of skipped labels. No label map and no
     /// choice of terms changes it, so it shows whether two jobs were given the same rows.
     pub fn take_hash_of_rows(&mut self) -> u64 {
         self.hash_of_rows.as_mut().map_or(0, std::mem::take)

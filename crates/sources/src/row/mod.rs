@@ -265,7 +265,7 @@ impl RawRow {
             Some(terms) => self.vectors.hash_with(terms.cells_hash),
             None => self.features_hash(0),
         };
-        xxh3_64(cast_slice(&[label, content, self.weight.to_bits().into()]))
+        xxh3_64(cast_slice(&[label, content, self.weight.to_bits().into(), self.group.into()]))
     }
 
     /// Whether [`crate::ReadOptions::hold_out`] leaves the row out of training.

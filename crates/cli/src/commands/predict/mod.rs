@@ -100,7 +100,11 @@ pub struct Args {
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let columns = |classes| args.columns(classes);
     let exclude = args.exclude.as_deref().map(read_label_list).transpose()?.unwrap_or_default();
-    let exclude = &rotamax_model::names_to_exclude_at(args.model.as_ref(), exclude)?;
+    let exclude = &rotamax_model::names_to_exclude_at(
+        args.model.as_ref(),
+        exclude,
+        args.label_separator.as_deref(),
+    )?;
     if let Some(mut on) = args.nodes.prepare(&args.data, args.scoring.reading(), None, global)? {
         on.job.local_answers = args.local_answers;
         let no_folder =
