@@ -48,3 +48,4 @@ Cells have top-1 and the stated probability, from one run each. The columns shar
 | 40, 10, 5%, 8,000, no level | 83, 80 | 83, 80 | 79, 77 | 79, 77 |
 
 No log-loss rose. With hardly any whole rows the first gap costs far more than the factors suppose, and 22 points are left. A table of over 4,096 classes has no trial of gaps, and is as it was.
+So are numbers beside a text or a vector, whose gaps have no doubts: whole rows were 71% right at a stated 37%. Calibrating for whole rows there would only make the others too sure.

@@ -6,8 +6,8 @@
 
 **The cause.** `fine` counts a term once, and the contest that should have chosen `plain` saw only each text's first KiB.
 
-**The fix.** If the sample cuts over a quarter of the rows short, the terms are `plain` without a contest.
+**The fix.** If the sample cuts over an eighth of the rows short, the terms are `plain`, unless `early` clearly beats that.
 
 **The test.** `texts_that_the_sample_cuts_short_keep_the_counts_of_their_words`.
 
-**The cost.** Long texts that gain from `fine` or `early` need that option. See [the journal](../removed-guesses.md).
+**The cost.** Long texts that gain from `fine` need that option. See [the journal](../removed-guesses.md).

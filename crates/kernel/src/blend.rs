@@ -173,7 +173,8 @@ impl BlendTile<'_> {
     /// Overwrites `scores` with one row's.
     #[inline(always)]
     fn score<S: Simd>(&self, measured: BlendRow, terms: &mut Terms, scores: &mut PartScores<S>) {
-        let BlendRow { row, nonzeros, gap, share_taken_back, factor, of_scores, .. } = measured;
+        let BlendRow { row, nonzeros, gap, share_taken_back, factor, .. } = measured;
+        let [of_values, of_scores] = if gap > 0 { [factor, 1.0] } else { [1.0, factor] };
         let (rows, number, lift) = (self.rows.view(), row.into(), Self::LIFT * self.log_classes);
         let normalizers = &self.normalizers.values()[number..];
         if let Some((table, intercepts)) = self.sparse {
@@ -189,7 +190,7 @@ impl BlendTile<'_> {
             let base = S::from_array(intercepts).add(S::splat(lift - level));
             let excess = S::from_array(&self.excesses[gap as usize % 2]);
             let base = excess.mul_add(S::splat(-share_taken_back), base);
-            let unit = table.unit as f32 * rows.head(number).value_unit() * factor;
+            let unit = table.unit as f32 * rows.head(number).value_unit() * of_values;
             scores.sparse = dot.mul_add(S::splat(unit), base).mul(S::splat(of_scores));
         }
         for (column, weights) in self.columns.iter().enumerate() {

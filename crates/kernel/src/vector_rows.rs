@@ -169,17 +169,15 @@ pub struct BlendRow {
     pub gap: u32,
     /// The share of an [excess](crate::BlendTile::excesses) that its scores then lose.
     pub share_taken_back: f32,
-    /// The factor on its remaining values.
+    /// With a `gap`, the factor on its remaining values. Otherwise that on its sparse scores, for the cells that it lacks in a table.
     pub factor: f32,
-    /// The factor on its whole sparse scores, for the cells that it lacks in a table.
-    pub of_scores: f32,
 }
 
 impl BlendRow {
     /// The `row` with this number and this many `nonzeros`, to be scored as it is.
     pub fn whole(row: u16, nonzeros: usize, weight: f32) -> Self {
         let nonzeros = nonzeros.min(u16::MAX.into()) as u16;
-        Self { row, nonzeros, weight, gap: 0, share_taken_back: 0.0, factor: 1.0, of_scores: 1.0 }
+        Self { row, nonzeros, weight, gap: 0, share_taken_back: 0.0, factor: 1.0 }
     }
 }
 

@@ -126,7 +126,7 @@ impl<'a> HeldOutRows<'a> {
                 // A table's row is measured as it would be scored, so its gaps do not flatten the answers of whole rows.
                 let (nonzeros, rules) =
                     (Vec::from_iter(row.nonzeros()), &self.schedule.rules_of_doubts);
-                measured.of_scores = RowScale::of(&nonzeros, rules, 0.0).of_scores;
+                measured.factor = RowScale::of(&nonzeros, rules, 0.0).of_scores;
             }
             self.measured.push((measured, row.class));
         }

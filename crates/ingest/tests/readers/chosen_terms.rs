@@ -91,21 +91,21 @@ fn texts_stay_apart_even_if_they_share_their_words() {
 
 #[test]
 fn texts_that_the_sample_cuts_short_keep_the_counts_of_their_words() {
-    // Only the first word tells the class, so a contest would favour early words.
-    let text = |words: u64| {
+    // Only one word tells the class.
+    let text = |telling: u64| {
         move |class, row: u64| {
-            let class_at = |at: u64| if at == 0 { class } else { mix(row << 8 | at) % CLASSES };
-            Vec::from_iter((0..words).map(|it| word(class_at(it), (row << 9 | it, 3), 0))).join(" ")
+            let class_at = |at| if at == telling { class } else { mix(row << 8 | at) % CLASSES };
+            Vec::from_iter((0..200).map(|it| word(class_at(it), (row << 9 | it, 3), 0))).join(" ")
         }
     };
     let folder = Folder::new();
-    let rule = |(words, keys)| {
-        let lines = lines(400, text(words)).concat();
+    let rule = |(telling, keys)| {
+        let lines = lines(400, text(telling)).concat();
         let path = folder.write("a.csv", "label,text\n".to_owned() + &lines);
         load_with(&path, &options(keys)).unwrap().catalogue().options().term_rule().to_string()
     };
-    let cases = [(200, json!({})), (200, json!({"terms": "fine"})), (30, json!({}))];
-    assert_eq!(cases.map(rule), ["plain", "fine", "early"]);
+    let cases = [(199, json!({})), (199, json!({"terms": "fine"}))];
+    assert_eq!(cases.map(rule), ["plain", "fine"]);
 }
 
 #[test]

@@ -228,7 +228,7 @@ fn a_cluster_chooses_the_terms_that_one_machine_does() {
         let (cluster, job) = start_job(acting_large(4), plan).await;
         assert_finishes(&cluster, job).await;
         let flags = cluster.status(job).await.unwrap().chosen_features.unwrap();
-        assert!(flags.contains(":latin") && flags.contains("--join-text"), "{flags}");
+        assert!(flags.contains(":latin") && !flags.contains("--join-text"), "{flags}");
     };
     simulate(0, regression_test).assert_clean();
 }

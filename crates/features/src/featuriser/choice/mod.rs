@@ -49,8 +49,8 @@ const MOST_TRIED_COLUMNS: usize = 3;
 /// A Latin spelling is tried if one in this many of a column's texts is not in ASCII.
 const TEXTS_FOR_ONE_TO_RESPELL: usize = 50;
 /// If the sample cuts the texts of one in this many rows short, it cannot show what their repeats of a word say. They
-/// then get [`TermRule::Plain`], which drops none.
-const ROWS_FOR_ONE_LONG: u64 = 4;
+/// then start from [`TermRule::Plain`], which drops none. Their starts can still show that the first words say most.
+const ROWS_FOR_ONE_LONG: u64 = 8;
 
 /// If the mean word has more characters than this, the "words" are phrases written without spaces,
 /// which seldom recur.
@@ -156,10 +156,10 @@ impl TextSurvey<'_> {
         };
         let shares = Vec::from_iter(inputs.iter().map(share));
         let mut open = Vec::from_iter((0..inputs.len()).filter(|&it| is_open(&inputs[it])));
-        if open.len() == inputs.len() && self.sizes.long_rows > self.rows / ROWS_FOR_ONE_LONG {
-            start.terms.get_or_insert(TermRule::Plain);
-        }
         let tries_rules = open.len() == inputs.len() && start.terms.is_none();
+        if tries_rules && self.sizes.long_rows > self.rows / ROWS_FOR_ONE_LONG {
+            start.terms = Some(TermRule::Plain);
+        }
         open.sort_by(|&a, &b| shares[b].total_cmp(&shares[a]));
 
         let mut judge = Judge::new(self.sample, start, (shares, price), tasks);
