@@ -146,6 +146,19 @@ def test_a_partition_is_chosen_by_the_log(tmp_path: Path, model: Path, place: Pl
     assert ids(model, *[f"{top}/{it.name}" for it in table.glob("[!_]*")]) == list(range(240))
 
 
+def test_two_folders_of_one_partition_repeat_no_row(
+    tmp_path: Path, model: Path, place: Place
+) -> None:
+    table, shops = tmp_path / "table", rows(0, shop=lambda n: ["a", "", None][n % 3])
+    write_deltalake(table, shops, partition_by=["shop"])
+    DeltaTable(table).alter.set_table_properties({"delta.columnMapping.mode": "name"})
+    write_deltalake(table, rows(120, shop=lambda n: ["a", None][n % 2]), mode="append")
+    top = place(table)
+    folders = [f"{top}/{it.name}" for it in table.glob("shop=*")]
+    assert len(folders) == 3 and ids(model, *folders) == list(range(240))
+    assert len(ids(model, top, f"{top}/shop=a", f"{top}/shop=a")) == 240 + 2 * 100
+
+
 def test_a_table_inside_a_table_is_left_out(tmp_path: Path, model: Path, place: Place) -> None:
     write_deltalake(tmp_path / "table", rows(0))
     write_deltalake(tmp_path / "table/backup", rows(500))

@@ -50,7 +50,7 @@ pub(super) fn check<'a>(
                     tables.insert(folder.to_owned(), table.transpose()?);
                 }
                 if let Some(table) = &tables[folder] {
-                    entry.put_in(table, folder, table.file(file)?);
+                    entry.put_in(table, folder, file)?;
                     break;
                 }
             }

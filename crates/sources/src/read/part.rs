@@ -2,9 +2,9 @@
 
 use std::{
     borrow::BorrowMut,
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io::Read,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -233,7 +233,6 @@ fn list_each(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Vec<Entr
         (search.access)(&store::name_of(path)?)?;
         return Err(Error::inaccessible("the folder has no data files").at(path.display()));
     }
-    leave_out_named_elsewhere(paths, &mut lists);
     // The listing of a folder has looked for tables around all that it found, except for links' targets.
     let unchecked = paths.iter().zip(&mut lists).flat_map(|(path, entries)| {
         entries.iter_mut().filter(|Entry { name, kind, table, .. }| {
@@ -244,6 +243,7 @@ fn list_each(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Vec<Entr
         })
     });
     named_files::check(unchecked, search)?;
+    give_each_file_to_one_path(paths, &mut lists);
     for (path, entries) in paths.iter().zip(&mut lists) {
         entries.iter_mut().for_each(|entry| entry.depth = depth_under(path.as_ref(), entry));
     }
@@ -262,17 +262,21 @@ fn list_each(paths: &[impl AsRef<Path>], search: &Search) -> Result<Vec<Vec<Entr
     Ok(lists)
 }
 
-/// Takes out of each partition the files whose folders are named too, as they are by `table/*`.
-fn leave_out_named_elsewhere(paths: &[impl AsRef<Path>], lists: &mut [Vec<Entry>]) {
-    if lists.iter().flatten().any(|entry| entry.is_elsewhere) {
-        let is_partition =
-            |path: &&Path| path.file_name().is_some_and(|it| it.to_string_lossy().contains('='));
-        let others = paths.iter().map(AsRef::as_ref).filter(|it| !is_partition(it));
-        let real = others.map(|path| std::fs::canonicalize(path).unwrap_or(path.to_owned()));
-        let named = BTreeSet::from_iter(real);
-        let is_named =
-            |entry: &Entry| Path::new(&entry.name).ancestors().any(|it| named.contains(it));
-        lists.iter_mut().for_each(|list| list.retain(|it| !(it.is_elsewhere && is_named(it))));
+/// Several paths may stand for one file of a partition, as those of `table/*` do. It goes to the path that it lies under,
+/// or else to the first. Only paths of which one is inside the other repeat a file, as they would in a plain folder.
+fn give_each_file_to_one_path(paths: &[impl AsRef<Path>], lists: &mut [Vec<Entry>]) {
+    let elsewhere = lists.iter().flatten().filter(|entry| entry.is_elsewhere);
+    let mut owners = BTreeMap::from_iter(elsewhere.map(|it| (it.in_table, (true, usize::MAX))));
+    for (place, list) in lists.iter().enumerate() {
+        for entry in list {
+            owners
+                .entry(entry.in_table)
+                .and_modify(|it| *it = (*it).min((entry.is_elsewhere, place)));
+        }
+    }
+    let name = |place: usize| PathBuf::from(absolute(&paths[place].as_ref().to_string_lossy()));
+    for (place, list) in lists.iter_mut().enumerate() {
+        list.retain(|it| !it.is_elsewhere || name(place).starts_with(name(owners[&it.in_table].1)));
     }
 }
 
@@ -543,7 +547,7 @@ fn absolute(name: &str) -> String {
         return name.to_owned();
     }
     let path = std::path::absolute(name).unwrap_or_else(|_| name.into());
-    let mut plain = std::path::PathBuf::new();
+    let mut plain = PathBuf::new();
     for component in path.components() {
         match component {
             std::path::Component::ParentDir => drop(plain.pop()),

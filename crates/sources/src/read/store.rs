@@ -10,6 +10,7 @@ use std::{
 };
 
 use rotamax_base::{Digest, Error, Hasher, Result, address, address::is_in_bucket};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     read::{
@@ -23,7 +24,7 @@ use crate::{
         read_log::{LoggedFile, ReadLog},
         reading_thread::ReadingThread,
         search::Search,
-        snapshot::{DataFile, Snapshot},
+        snapshot::Snapshot,
         spark_stream,
         table_log::TableLog,
         version::{FileVersion, OwnCopies, changed_file as changed},
@@ -49,23 +50,28 @@ pub struct Entry {
     pub(super) view: Option<Box<FileView>>,
     /// See [`crate::Piece::depth`].
     pub(super) depth: u8,
-    /// See [`DataFile::unpartitioned`].
+    /// See [`super::snapshot::DataFile::unpartitioned`].
     pub(super) unpartitioned: Arc<[String]>,
     /// Whether it is in the partition that was named, and not in that partition's folder.
     pub(super) is_elsewhere: bool,
+    /// A hash of its table's address and of its path in that, which is the same whatever name has led to it.
+    pub(super) in_table: Option<u128>,
 }
 
 impl Entry {
     fn plain(name: String, kind: Kind) -> Self {
-        let unpartitioned = Arc::default();
-        Self { name, kind, table: None, view: None, depth: 0, unpartitioned, is_elsewhere: false }
+        let (table, view, depth, unpartitioned, is_elsewhere, in_table) = Default::default();
+        Self { name, kind, table, view, depth, unpartitioned, is_elsewhere, in_table }
     }
 
-    /// Notes that it is this `file` of a table, whose other files can be opened under `folder`.
-    pub(super) fn put_in(&mut self, table: &Arc<Snapshot>, folder: &str, file: &DataFile) {
+    /// Notes that it is the file at this `path` in a table, whose other files can be opened under `folder`.
+    pub(super) fn put_in(&mut self, table: &Arc<Snapshot>, folder: &str, path: &str) -> Result<()> {
+        let file = table.file(path)?;
+        self.in_table = Some(xxh3_128([table.identity().0, path].concat().as_bytes()));
         self.table = Some((table.clone(), file.partition_values.clone()));
         self.view = table.view_of(file, folder);
         self.unpartitioned = file.unpartitioned.clone();
+        Ok(())
     }
 
     /// Adds it to `entries`, if `search` wants it.
@@ -174,7 +180,8 @@ fn add_objects(
 ) -> Result<()> {
     let (table, _) = snapshot.identity();
     for path in snapshot.files_of(within)? {
-        let (name, file) = (format!("{table}{path}"), snapshot.file(path)?);
+        // A file that cannot be read is refused for that, before the bucket is asked for it.
+        let name = snapshot.file(path).map(|_| format!("{table}{path}"))?;
         let listed = match listed.get(&name) {
             Some(&listed) => listed,
             // It may have been committed since the folder was listed.
@@ -185,7 +192,7 @@ fn add_objects(
         };
         let is_elsewhere = !path.starts_with(within);
         let mut entry = Entry { is_elsewhere, ..Entry::plain(name, Kind::Object(listed)) };
-        entry.put_in(snapshot, table, file);
+        entry.put_in(snapshot, table, path)?;
         entry.add_to(entries, search)?;
     }
     Ok(())
@@ -204,7 +211,7 @@ fn add_files(
         let rest = path.strip_prefix(within);
         let name = rest.map_or([table, path], |rest| [named, rest]).concat();
         let mut entry = Entry { is_elsewhere: rest.is_none(), ..Entry::plain(name, Kind::File) };
-        entry.put_in(snapshot, table, snapshot.file(path)?);
+        entry.put_in(snapshot, table, path)?;
         entry.add_to(entries, search)?;
     }
     Ok(())
