@@ -47,3 +47,7 @@ The simplest design pins nothing, and copies the job's own record of its files. 
 and every submission carries that listing.
 
 Over 16,384 names do not fit in a submission. Such a run is still right, but fails if a file is added before the job has listed them.
+
+**That first design gave a wrong model.** A first leader that lacked a volume below the data pinned half of it, and the nodes then hid the other half from their own check.
+We could not simply pin later, or pin again whenever the machines agree on more, because a file that is added meanwhile must not be learnt. So other machines confirm the pin, and tell the
+two cases apart by the time at which the extra file last changed.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Trained,
-    decisions::{Share, Streak},
+    decisions::{Share, Streak, View},
 };
 
 /// Why a process of a run exits.
@@ -44,6 +44,8 @@ pub(crate) type ErrandId = u64;
 pub(crate) enum Errand {
     /// See whether this machine reaches the command's paths.
     Survey,
+    /// Say how this machine sees the files that are pinned.
+    View,
     /// Write files of the model, or read stretches of them back.
     Share {
         round: u32,
@@ -61,7 +63,14 @@ pub(crate) enum Errand {
 pub(crate) enum Answer {
     /// The number changes whenever the errand has got further.
     Working(u64),
-    Ended(Result<Vec<Delivery>>),
+    Ended(Result<Done>),
+}
+
+/// What an errand gives.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Done {
+    pub deliveries: Vec<Delivery>,
+    pub view: Option<View>,
 }
 
 /// This process's end of the sessions.

@@ -15,7 +15,8 @@ use crate::{
     bulletin::{Answer, Errand, random},
     context::Context,
     decisions::{
-        Call, Course, Fault, Following, JobFacts, Opinion, Remedy, RollCall, Step, weigh_opinions,
+        Call, Course, Fault, Following, JobFacts, Opinion, PinsFate, Remedy, RollCall, Step,
+        weigh_opinions, weigh_views,
     },
     errands::connect,
     inputs::{Inputs, Parent},
@@ -26,7 +27,8 @@ const POLL: Duration = Duration::from_millis(200);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(2);
 /// A file system that has not listed the data or opened the parent in this time is taken to hang.
 const LONGEST_SURVEY: Duration = Duration::from_secs(5 * 60);
-/// So many other machines are asked whether they reach paths that the leader does not.
+const LEAST_WAIT_FOR_VIEWS: Duration = Duration::from_secs(20);
+/// So many other machines are asked whether they reach paths that the leader does not, and see the same files.
 const OPINIONS: usize = 8;
 
 pub(crate) struct Conductor(pub Arc<Context>);
@@ -140,6 +142,42 @@ impl Conductor {
         }
     }
 
+    /// Makes sure that the pinned files are not only what one machine saw.
+    fn confirm(&self, cluster: &Blocking, inputs: &Inputs) -> Result<(), Fault> {
+        let (errand, began, mut asked) = (random(), self.now(), self.other_machines(cluster)?);
+        asked.truncate(OPINIONS);
+        self.hand_out(errand, asked.iter().map(|it| (it.incarnation, Errand::View)));
+        let own = self.watchdog.watch(LONGEST_SURVEY, || inputs.view(self.run.order()));
+        let mut views = vec![(self.post.0.spec().peer.name.to_string(), own)];
+        // A machine whose file system hangs has no say.
+        let due_at = self.now() + LEAST_WAIT_FOR_VIEWS + 4 * (self.now() - began);
+        while !asked.is_empty() && self.now() < due_at {
+            sleep(POLL / 10);
+            asked.retain(|node| match self.post.answer_of(node.incarnation, errand) {
+                Some(Some(Answer::Ended(done))) => {
+                    views.extend(
+                        done.map(|it| it.view)
+                            .transpose()
+                            .map(|it| (node.peer.name.to_string(), it)),
+                    );
+                    false
+                }
+                answer => answer.is_some(),
+            });
+        }
+        if !self.post.0.is_leading() {
+            return Err(Error::unavailable("another node will carry the run on").into());
+        }
+        match weigh_views(&views) {
+            PinsFate::Stands => Ok(()),
+            PinsFate::Disputed(error) => Err(Fault::Changed(error)),
+            PinsFate::Incomplete(error) => {
+                self.run.unpin_inputs()?;
+                Err(Fault::Changed(error))
+            }
+        }
+    }
+
     /// Returns the job once it is done. The inner error is its verdict.
     fn train(&self, cluster: &Blocking, inputs: &Inputs) -> Result<Result<JobView>, Fault> {
         // The last refusal for lack of capacity, and the fewest nodes that were up during that job.
@@ -156,6 +194,9 @@ impl Conductor {
                     let Some(up) = self.await_nodes(cluster, call)? else {
                         return Ok(Err(refusal.expect("only then does the wait end").0));
                     };
+                    if last.is_none() && self.run.order().has_local_data() {
+                        self.confirm(cluster, inputs)?;
+                    }
                     match self.submit(cluster, jobs.len() as u64, inputs)? {
                         Ok(job) => (job, up),
                         Err(error) => {

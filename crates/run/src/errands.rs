@@ -12,12 +12,12 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::{Blocking, ModelName};
-use rotamax_model::{Courier, Delivery, SavedBlocks, bytes_moved};
+use rotamax_model::{Courier, SavedBlocks, bytes_moved};
 use rotamax_server::RunningNode;
 
 use crate::{
     PinnedRun,
-    bulletin::{Answer, Errand, ErrandId, Post},
+    bulletin::{Answer, Done, Errand, ErrandId, Post},
     inputs::Inputs,
 };
 
@@ -43,7 +43,7 @@ pub(crate) struct Errands {
 
 struct Working {
     id: ErrandId,
-    thread: JoinHandle<Result<Vec<Delivery>>>,
+    thread: JoinHandle<Result<Done>>,
     is_stopped: Arc<AtomicBool>,
 }
 
@@ -109,12 +109,16 @@ fn carry_out(
     run: &PinnedRun,
     node: &RunningNode,
     is_stopped: Arc<AtomicBool>,
-) -> Result<Vec<Delivery>> {
+) -> Result<Done> {
     let out = run.order().out();
     let (round, job, draft, share, most_read_back_bytes) = match errand {
-        Errand::Survey => return Inputs::survey(run.order()).map(|_| Vec::new()),
+        Errand::Survey => return Inputs::survey(run.order()).map(|_| Done::default()),
+        Errand::View => {
+            let inputs = run.inputs()?.ok_or_else(|| Error::not_found("no files are pinned"))?;
+            return Ok(Done { view: Some(inputs.view(run.order())?), ..Done::default() });
+        }
         Errand::Witness(model) => {
-            return SavedBlocks::open(out)?.check_small_files(model).map(|()| Vec::new());
+            return SavedBlocks::open(out)?.check_small_files(model).map(|()| Done::default());
         }
         Errand::Share { round, job, draft, share, most_read_back_bytes } => {
             (round, job, draft, share, most_read_back_bytes)
@@ -145,6 +149,7 @@ fn carry_out(
     let take_back = |courier: &Courier| courier.take_back(files.iter().map(|it| it.0));
     courier
         .and_then(|courier| deliver(&courier).inspect_err(|_| take_back(&courier)))
+        .map(|deliveries| Done { deliveries, view: None })
         .inspect(|_| tracing::info!("this node's share of the model is done"))
         .inspect_err(|error| tracing::warn!("this node's share of the model has failed: {error}"))
 }

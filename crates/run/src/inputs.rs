@@ -1,19 +1,24 @@
 //! The version of a run's inputs: its files, and the model that it starts from.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
 
-use rotamax_base::{Digest, Error, ErrorKind, Result};
+use rotamax_base::{Digest, Error, ErrorKind, Result, address::is_address};
 use rotamax_model::{ModelWriter, SavedBlocks};
-use rotamax_sources::{any_file, list_training_parts, note_if_unmounted};
+use rotamax_sources::{Part, Survey, any_file, list_training_parts, note_if_unmounted};
 use rotamax_wire::PinnedFiles;
 use serde::{Deserialize, Serialize};
 
-use crate::Order;
+use crate::{Order, decisions::View};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Inputs {
     pub files: PinnedFiles,
     pub parent: Option<Parent>,
+    /// When the listing began, as the time since 1970.
+    listed_at: Duration,
 }
 
 /// The model of `--warm-start`.
@@ -41,7 +46,29 @@ impl Inputs {
                 .map_err(|it| doubting_mounts(it, std::slice::from_ref(path)))
         };
         let parent = order.warm_start.as_ref().map(parent).transpose()?;
-        Ok(Self { files: list_files(order)?, parent })
+        let listed_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Ok(Self { files: list_files(order)?, parent, listed_at })
+    }
+
+    /// Lists the files again, with the tables at their pinned versions, and compares.
+    pub fn view(&self, order: &Order) -> Result<View> {
+        let ((input, names), mut options) = (self.files.wanted(), order.job.options.clone());
+        options.table_versions = input.table_versions.clone();
+        let parts = list_training_parts(&order.data, &options)?;
+        let is_pinned = |part: &Part| names.is_none_or(|it| it.contains(&part.name));
+        let pinned = Survey::of(parts.iter().filter(|it| is_pinned(it)));
+        let matches =
+            (pinned.files >= input.survey.files).then_some(pinned.looks == input.survey.looks);
+        // Every machine sees the same in a bucket.
+        let local = parts.iter().filter(|it| !is_address(Path::new(&it.name)));
+        let changed_at = |part: &Part| {
+            Duration::from_nanos(part.version.map_or(0, |it| it.changed_at().max(0) as u64))
+        };
+        Ok(View::of(
+            self.listed_at,
+            local.map(|it| (&*it.name, is_pinned(it), changed_at(it))),
+            matches,
+        ))
     }
 }
 

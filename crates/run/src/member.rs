@@ -25,6 +25,7 @@ use crate::{
 const TICK: Duration = Duration::from_millis(25);
 /// The leader stays this long at most for the others to hear of the end. They would elect another if it went first.
 const FAREWELL: Duration = Duration::from_secs(3);
+const LONGEST_SOLITUDE: Duration = Duration::from_secs(15 * 60);
 const LAST_WAIT: Duration = Duration::from_secs(8);
 
 /// What one look at the state has shown.
@@ -45,12 +46,14 @@ struct Member {
 }
 
 /// Works towards the run's end whenever `node` leads, and runs the leader's errands. `nodes` is the number of machines
-/// that were started, and `scratch` a folder of this process's own.
+/// that were started, and `scratch` a folder of this process's own. If the state is in doubt, because it was made where a
+/// volume may be missing, the process ends unless another machine shows that it is shared.
 pub fn take_part(
     run: &PinnedRun,
     node: &RunningNode,
     nodes: u32,
     scratch: &Path,
+    state_is_in_doubt: bool,
 ) -> Result<Ending> {
     let post = Post(node.clone());
     let context = Context {
@@ -73,7 +76,15 @@ pub fn take_part(
         looking: None,
         conducting: None,
     };
+    let mut may_be_astray = state_is_in_doubt;
     loop {
+        may_be_astray &=
+            post.listeners() < 2 && (post.listeners() == 1 || !node.bulletins().is_in_session());
+        if may_be_astray && member.context.now() > LONGEST_SOLITUDE {
+            let problem =
+                "no other machine has come in 15 minutes, so its volume may not be mounted here";
+            return Err(Error::unavailable(problem).at(run.state().location()));
+        }
         if let Some(ending) = member.advance()? {
             member.take_leave(&ending);
             return Ok(ending);
@@ -122,7 +133,7 @@ impl Member {
                 Fate::Deleted => return Ok(Some(Ending::Deleted)),
                 Fate::OutOfReach => {
                     let state = self.run.state().location();
-                    return Err(Error::unavailable("its volume is not mounted here").at(state));
+                    return Err(Error::unavailable("it has been unmounted here, or was not yet mounted when this machine started").at(state));
                 }
             },
             Some(Err(error)) => tracing::warn!("cannot read the state: {error}"),

@@ -63,6 +63,16 @@ impl Order {
         if is_address(self.out()) { Ok(()) } else { ModelWriter::check_destination(self.out()) }
     }
 
+    /// Returns whether any of its rows or names are in folders, which machines may see differently.
+    pub(crate) fn has_local_data(&self) -> bool {
+        self.data.iter().chain(&self.job.options.label_names).any(|it| !is_address(Path::new(it)))
+    }
+
+    /// Returns whether one of its paths is missing under an empty folder, which may be a mount point.
+    pub fn may_lack_a_volume(&self) -> bool {
+        self.check_local_paths().is_err_and(|it| it.kind == rotamax_base::ErrorKind::Lapsed)
+    }
+
     pub(crate) fn out(&self) -> &Path {
         Path::new(&self.out)
     }

@@ -3,7 +3,7 @@
 //! | File | What it says |
 //! |---|---|
 //! | `job.json` | The options, which every later command must repeat, and the run's random id. |
-//! | `inputs.json` | The version of the inputs. |
+//! | `inputs.json` | The version of the inputs. It is withdrawn if, before any job, it turns out to lack files. |
 //! | `writing-N.json` | Which leader has begun round N of writing the model. It ends all earlier rounds. |
 //! | `result.json` | The model is at `--out`, or the job has failed. |
 //!
@@ -118,6 +118,13 @@ impl PinnedRun {
         }
     }
 
+    /// Returns whether the state is missing under an empty folder, which may be a mount point. Ask before it is opened.
+    pub fn may_lack_its_volume(state: &Path) -> bool {
+        let Ok(job) = std::path::absolute(state.join(JOB)) else { return false };
+        let error = doubting_mounts(Error::inaccessible(""), &[job.display().to_string()]);
+        !rotamax_base::address::is_address(state) && error.kind == ErrorKind::Lapsed
+    }
+
     /// Returns where the run's machines meet.
     pub fn state(&self) -> &State {
         &self.state
@@ -141,6 +148,14 @@ impl PinnedRun {
     pub(crate) fn pin_inputs(&self, inputs: Inputs) -> Result<Inputs> {
         self.check_exists()?;
         self.pin(INPUTS, inputs)
+    }
+
+    /// Withdraws inputs that no job has been given.
+    pub(crate) fn unpin_inputs(&self) -> Result<()> {
+        self.check_exists()?;
+        [self.own_name(INPUTS), INPUTS.to_owned()]
+            .iter()
+            .try_for_each(|it| self.state.location().join(it).delete())
     }
 
     /// For a machine that is starting, returns how the run has ended, if it has.
@@ -171,7 +186,8 @@ impl PinnedRun {
             return Ok(if is_same_volume { Presence::Missing } else { Presence::Unmounted });
         };
         if parse::<PinnedJob>(&self.state, JOB, &stored)?.id != self.id {
-            return Ok(Presence::AnotherRun);
+            let is_same_volume = now.iter().zip(&*then).skip(1).all(|(now, then)| now == then);
+            return Ok(if is_same_volume { Presence::AnotherRun } else { Presence::AnotherVolume });
         }
         if now.iter().all(Option::is_some) {
             *then = now;

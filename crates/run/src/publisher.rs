@@ -245,7 +245,7 @@ impl<'a> Publisher<'a> {
                         ));
                     }
                     Some(Some(Answer::Ended(ended))) => {
-                        deliveries.extend(ended.map_err(failed)?);
+                        deliveries.extend(ended.map_err(failed)?.deliveries);
                         continue;
                     }
                     Some(Some(Answer::Working(progress))) => progress,

@@ -61,6 +61,11 @@ impl PinnedFiles {
         Error::bad_input(format!("the data has changed since its run began: {how}"))
     }
 
+    /// The error for files that are missing from a folder, and may come back with their volume.
+    pub fn out_of_sight() -> Error {
+        Error::inaccessible("no machine sees all the files of the run; a volume may not be mounted")
+    }
+
     /// The size of its stored form.
     pub fn record_bytes(&self) -> u64 {
         128 + self.input.record_bytes() + self.names.as_ref().map_or(0, FileNames::record_bytes)

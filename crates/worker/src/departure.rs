@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use rotamax_base::Result;
+use rotamax_base::{Error, Result};
 use rotamax_runtime::Runtime;
 use rotamax_wire::{Leaving, Notice, Report, Timeouts};
 use tokio::sync::Notify;
@@ -171,9 +171,10 @@ impl Departure {
         self.state().session = None;
     }
 
-    /// Gives this node notice, and waits until it is drained. It fails only if a leader says that waiting
-    /// is of no use. Without a leader it waits for one, unless the node's `store` has nothing to hand on.
-    pub async fn drain(&self, store: &ObjectStore) -> Result<()> {
+    /// Gives this node notice, and waits until it is drained. It fails if a leader says that waiting
+    /// is of no use. Without a leader it waits for one, unless the node's `store` has nothing to hand on. It
+    /// then fails if it `has_records`, since no leader has said that its replica is not needed.
+    pub async fn drain(&self, store: &ObjectStore, has_records: impl Fn() -> bool) -> Result<()> {
         {
             let mut state = self.state();
             state.has_notice = true;
@@ -186,16 +187,23 @@ impl Departure {
         let deadline = self.runtime.now() + self.timeouts.failure_timeout;
         loop {
             let may_end = self.state().due_mark.is_none() || self.runtime.now() >= deadline;
-            if let Some(outcome) = self.outcome(store).filter(|_| may_end) {
+            if let Some(outcome) = self.outcome(store, has_records()).filter(|_| may_end) {
                 return outcome;
             }
             self.runtime.sleep(self.timeouts.heartbeat() / 16).await;
         }
     }
 
-    fn outcome(&self, store: &ObjectStore) -> Option<Result<()>> {
+    fn outcome(&self, store: &ObjectStore, has_records: bool) -> Option<Result<()>> {
         let has_no_copies = store.copy_count() == 0;
         let state = self.state();
-        state.outcome.clone().or((state.session.is_none() && has_no_copies).then_some(Ok(())))
+        state.outcome.clone().or((state.session.is_none() && has_no_copies).then(|| {
+            match has_records {
+                true => {
+                    Err(Error::unavailable("it has no leader, and has a replica of the records"))
+                }
+                false => Ok(()),
+            }
+        }))
     }
 }

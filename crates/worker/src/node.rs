@@ -236,7 +236,8 @@ impl Node {
     /// Hands on this node's copies, its slices and its lead, and returns when the process should end.
     /// It fails if the cluster may still need this node's disk, and waiting longer would not help.
     pub async fn drain(&self) -> Result<()> {
-        let outcome = self.departure.drain(&self.store).await;
+        let outcome =
+            self.departure.drain(&self.store, || self.records.positions().replica.is_some()).await;
         // If the whole cluster is being stopped, the other nodes are waiting for this leader's word.
         if self.leader.is_leading() {
             self.runtime.sleep(2 * self.timeouts.heartbeat()).await;

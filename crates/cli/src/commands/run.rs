@@ -21,6 +21,8 @@ use crate::{
     read_args::ReadArgs,
 };
 
+const SECONDS_FOR_A_VOLUME: u32 = 20;
+
 /// Train a model on machines that exist only for this job
 ///
 /// Give every machine the same command. They meet through --state, train the model that `train`
@@ -97,7 +99,12 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     let mut apart = vec![("--out", args.out.as_path())];
     apart.extend(args.data.iter().map(|path| ("the data in", path.as_path())));
     apart.extend(args.warm_start.as_deref().map(|path| ("--warm-start", path)));
-    let state = open_state(&args.state, &apart)?;
+    let state_is_in_doubt = await_volume(&args.state, &order)?;
+    let state =
+        open_state(&args.state, &apart).map_err(|error| match error.kind.is_about_access() {
+            true => of_this_machine(error),
+            false => error,
+        })?;
     let begin = || check_state(&state).and_then(|()| args.read.over(&args.job.config()?.1));
     let run = PinnedRun::open(state.clone(), order, args.nodes, begin)?;
     let folders = OwnFolders::of(&run, &args.dir.unwrap_or_else(std::env::temp_dir));
@@ -117,7 +124,7 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
         starting.close_port();
         let work = |node| {
             drop(starting);
-            rotamax_run::take_part(&run, &node, args.nodes, &folder)
+            rotamax_run::take_part(&run, &node, args.nodes, &folder, state_is_in_doubt)
         };
         rotamax_server::run_beside(threads, settings, lock, work)
     };
@@ -140,6 +147,22 @@ pub fn run(args: Args, global: &Global) -> Result<()> {
     }
 }
 
+/// Waits a little if both the state and an input may be on a volume that is not mounted, before anything is made in its place.
+/// Returns whether the state alone may be.
+fn await_volume(state: &Path, order: &Order) -> Result<bool> {
+    for _ in 0..SECONDS_FOR_A_VOLUME {
+        match PinnedRun::may_lack_its_volume(state) {
+            true if order.may_lack_a_volume() => {
+                std::thread::sleep(std::time::Duration::from_secs(1))
+            }
+            is_in_doubt => return Ok(is_in_doubt),
+        }
+    }
+    let problem =
+        "it and an input are missing under empty folders, so their volume may not be mounted";
+    Err(Error::unavailable(problem).at(format!("--state {}", state.display())))
+}
+
 /// Gives an error the status 1. Schedulers stop every machine for one that blames the job.
 fn of_this_machine(error: Error) -> Error {
     Error::new(ErrorKind::Io, error)
@@ -149,7 +172,9 @@ impl Args {
     /// Sorts an error of [`Self::order`]. A file that the machine which began the run could read is no fault of the command.
     fn blame(&self, error: Error) -> Error {
         let is_in_doubt = error.kind == ErrorKind::Lapsed
-            || (error.kind == ErrorKind::Inaccessible && PinnedRun::may_have_begun(&self.state));
+            || (error.kind == ErrorKind::Inaccessible
+                && (PinnedRun::may_have_begun(&self.state)
+                    || PinnedRun::may_lack_its_volume(&self.state)));
         if is_in_doubt { of_this_machine(error) } else { error }
     }
 

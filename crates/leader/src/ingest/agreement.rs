@@ -75,10 +75,6 @@ impl Agreement {
         self.surveys.found().map(|(_, it)| it.files).max().unwrap_or(0)
     }
 
-    pub fn has_found_files(&self) -> bool {
-        self.surveys.found().next().is_some()
-    }
-
     pub fn into_surveys(self) -> Surveys {
         self.surveys
     }

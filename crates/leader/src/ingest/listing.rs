@@ -266,6 +266,11 @@ impl Listing {
             cx.steps.collect(cx.cluster, &mut self.shared).map(|_| self.shared.take_output());
         // A run ends for good if its files have changed, so it must not take files that are out of reach for such.
         let is_of_a_run = cx.submission.pinned_files.is_some();
+        let may_be_unmounted = is_of_a_run && !is_all_in_buckets(&cx.submission.source);
+        let lacks_files = |found: u64| may_be_unmounted && fixed.is_some_and(|it| found < it.files);
+        if matches!(&listed, Ok(Some(parts)) if lacks_files(parts.len() as u64)) {
+            return Err(PinnedFiles::out_of_sight());
+        }
         // No rows have yet been read with which those of other files could be compared.
         let pinned = cx.submission.pinned_files.as_deref().filter(|_| !is_admitted);
         if let Some(pinned) = pinned
@@ -295,8 +300,8 @@ impl Listing {
                 Verdict::ListOn(cx.cluster.members.hash_ring().to_vec())
             }
             Ok(None) => match self.agreement.advance(cx, &step, fixed.as_ref())? {
-                Verdict::Changed if is_of_a_run && !self.agreement.has_found_files() => {
-                    return Err(Error::inaccessible("no machine sees the files of the run"));
+                Verdict::Changed if lacks_files(self.agreement.most_files()) => {
+                    return Err(PinnedFiles::out_of_sight());
                 }
                 verdict => verdict,
             },

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rotamax_base::Result;
 use rotamax_sources::Survey;
-use rotamax_wire::{ListParts, NodeName};
+use rotamax_wire::{ListParts, NodeName, PinnedFiles};
 
 use super::{Context, agreement::TIMEOUTS_FOR_A_MOUNT, input::changed_files, surveys::Surveys};
 
@@ -75,7 +75,13 @@ impl Readers {
             >= *self.has_had_none_since.get_or_insert(now) + TIMEOUTS_FOR_A_MOUNT * timeout
             && !surveys.are_under_way()
         {
-            return Err(changed_files());
+            let lacks_files = surveys.found().all(|(_, it)| it.files < input.files);
+            let is_of_a_run = cx.submission.pinned_files.is_some();
+            return Err(if is_of_a_run && lacks_files {
+                PinnedFiles::out_of_sight()
+            } else {
+                changed_files()
+            });
         }
         Ok(())
     }

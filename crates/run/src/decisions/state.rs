@@ -80,6 +80,8 @@ pub enum Presence {
     Unmounted,
     /// Another run's job.
     AnotherRun,
+    /// The same, on another volume than this machine has begun on.
+    AnotherVolume,
 }
 
 /// What follows from the looks so far.
@@ -104,6 +106,7 @@ impl Absence {
         let lasted = now - self.0.get_or_insert((found, now)).1;
         match found {
             Presence::AnotherRun => Fate::Deleted,
+            Presence::AnotherVolume => Fate::OutOfReach,
             Presence::Missing if lasted >= LONGEST_ABSENCE => Fate::Deleted,
             Presence::Unmounted if lasted >= LONGEST_WAIT_FOR_A_VOLUME => Fate::OutOfReach,
             _ => Fate::GoesOn,
@@ -157,6 +160,7 @@ mod tests {
         assert_eq!(fates(&[(0, Missing), (13, Missing)]), Fate::Deleted);
         assert_eq!(fates(&[(0, Unmounted), (300, Unmounted), (301, Missing)]), Fate::GoesOn);
         assert_eq!(fates(&[(0, Unmounted), (600, Unmounted)]), Fate::OutOfReach);
+        assert_eq!(fates(&[(0, AnotherVolume)]), Fate::OutOfReach);
         assert_eq!(fates(&[(0, AnotherRun)]), Fate::Deleted);
     }
 }

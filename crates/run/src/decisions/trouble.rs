@@ -11,7 +11,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const OWN_PATIENCE: Duration = Duration::from_secs(5);
 /// The machines exit once their leaders have been failing for this long.
 const PATIENCE: Duration = Duration::from_secs(5 * 60);
-/// A parent that has changed needs less, since only a stale copy on one machine can mislead.
+/// Inputs that have changed need less, since only a stale copy on one machine can mislead.
 const PATIENCE_WITH_A_CHANGE: Duration = Duration::from_secs(15);
 /// Either takes at least this many faults, since one attempt may last longer than that.
 const FEWEST_FAULTS: u32 = 5;
@@ -27,7 +27,7 @@ pub enum Fault {
     Own(Error),
     /// The same, and a second try is of no use, since others reach what this machine does not, or the other way round.
     Proven(Error),
-    /// This machine finds another parent than was pinned.
+    /// Some machine finds other inputs than were pinned.
     Changed(Error),
     /// Any leader would meet it, as when the job's nodes cannot reach a place, and yet it is no verdict.
     Job(Error),

@@ -68,7 +68,7 @@ impl State {
             check_closed(folder, folder).map_err(at)?;
             for inner in inner.iter().chain([&folder.join(KEYS)]) {
                 let made = fs::DirBuilder::new().recursive(true).mode(0o770).create(inner);
-                made.map_err(|error| at(Error::bad_input(error)))?;
+                made.map_err(|error| at(Error::inaccessible(error)))?;
                 guard::sync_folders_above(inner);
                 check_closed(inner, folder).map_err(at)?;
             }
