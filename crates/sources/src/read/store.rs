@@ -251,7 +251,13 @@ fn walk(name: &str, depth: usize, search: &Search, entries: &mut Vec<Entry>) -> 
     for child in fs::read_dir(&*path).map_err(unreadable)? {
         let child = child.map_err(unreadable)?.file_name();
         if !is_bookkeeping(&child.to_string_lossy()) {
-            walk(&name_of(&Path::new(name).join(child))?, depth + 1, search, entries)?;
+            let inner = name_of(&Path::new(name).join(&child))?;
+            // A search for known files finds out by itself if any was behind a link that leads nowhere.
+            if search.wants(&inner)
+                || !matches!((*path).as_ref().join(child).try_exists(), Ok(false))
+            {
+                walk(&inner, depth + 1, search, entries)?;
+            }
         }
     }
     Ok(())
