@@ -167,6 +167,9 @@ both cost the old classes, so the gate asks.
 **Choice.** The expected loss is excused once. If the shares clearly differ it is scaled, and a fall that only the scaling explains gives status 2. `z` > 1.96 was built first. It asked about a sound week with
 25.7% against 24.4%, and would ask about any difference in millions of rows. So the shares must differ by the tolerance too, as every other change must. Class weights scale the excuse without a question, since the user gave them.
 
+**The log-loss.** Three of 100 sound departments were still called worse, and seven with balanced classes, nearly all by their log-loss. Its excuse counted only the new classes among a row's five best. The rest of
+the probability is now shared evenly among the other classes. On the 60 weeks that passed no more spoilt models, and the closest sound one went from 0.0003 under its limit to 0.04.
+
 ## A pass needs proof
 
 **Problem.** A model passed unless the rows showed it to be worse, so fewer rows made passing easier. A fall of 11 points passed six times in ten on 25 rows.

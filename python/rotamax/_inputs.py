@@ -375,6 +375,7 @@ def compared_files(
         with test_files(data, y, new, by=by) as files:
             yield files, []
         return
+    old_by = by if old.columns else split
     has_names = any(model.columns or model.features.names for model in (old, new))
     table = as_table(data)
     is_table = table is not None or (y is not None and bool(new.columns))
@@ -383,10 +384,10 @@ def compared_files(
         is_table = not old.features.indices or len(old.features.indices()) <= len(table.columns)
     with test_files(data, y, new, by=by) as files:
         if old_data is not None:
-            with test_files(old_data, y, old, by=split) as old_files:
+            with test_files(old_data, y, old, by=old_by) as old_files:
                 yield files, old_files
         elif is_table and (has_names or _numbers.differ_on(table, old.features, new.features)):
-            with test_files(data, y, old, labelled_for=new, by=split) as old_files:
+            with test_files(data, y, old, labelled_for=new, by=old_by) as old_files:
                 yield files, old_files
         else:
             yield files, []

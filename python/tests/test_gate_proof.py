@@ -57,6 +57,10 @@ def test_rows_of_new_classes_prove_nothing_about_the_old_ones() -> None:
         some = pd.concat([test[test.label < 10], test[test.label >= 10][:count]])
         reason = old.compare(new, some)["test"]["cannot_tell"]
         assert f"{count} test rows of the old classes cannot rule out" in reason
+    unknown = pd.concat([test[:30], test[30:60].assign(label="other")])
+    assert "30 test rows of the old" in new.compare(new, unknown)["test"]["cannot_tell"]
+    rows, test = (it.assign(label=it.label + 100) for it in (rows, test))
+    assert new.compare(train(rows), test)["test"]["passes"]
 
 
 def test_rows_that_are_misfiled_under_new_classes_are_not_excused() -> None:
@@ -68,6 +72,11 @@ def test_rows_that_are_misfiled_under_new_classes_are_not_excused() -> None:
         is_moved = (rows.label >= 75) & (rng.random(len(rows)) < 0.1)
         spoilt = rows.assign(label=rows.label.mask(is_moved, rng.integers(75, size=len(rows))))
         assert not old.compare(train(spoilt), test)["test"]["passes"]
+
+
+def test_the_log_loss_that_many_new_classes_cost_is_excused_beyond_a_rows_best_few() -> None:
+    rows, test = titles(1, 6000, 300, 0.45), titles(2, 12000, 300, 0.45)
+    assert train(rows[rows.label >= 150]).compare(train(rows), test)["test"]["passes"]
 
 
 def test_too_few_test_rows_of_new_classes_do_not_make_a_sound_model_worse() -> None:
@@ -97,6 +106,7 @@ def test_a_row_that_one_model_cannot_read_is_wrong_for_it(tmp_path: Path, unread
     assert result["top1"]["old"]["value"] == old.evaluate(path)["top1"]
     assert result["top1"]["new"]["value"] <= 1 - count / 1000
     assert {"top1", "segments"} <= set(result["worse"])
+    assert old.compare(new, test, by="shop")["test"]["segments"] == result["segments"]
     assert report["unlabelled"]["changed"]["value"] >= count / 1000
 
 

@@ -15,7 +15,7 @@ use super::{
     label_odds::{LabelOdds, UNITS_PER_LOSS},
     lost_features::SeenFeatures,
     lost_segments::SegmentCounts,
-    taken_rows::TakenRows,
+    taken_rows::{NewClasses, TakenRows},
 };
 use crate::{Answer, CoverageCurve, evaluate::GivenClasses, segments::BySegment};
 
@@ -106,12 +106,12 @@ impl Counts {
         label.read_by_one = Outcomes::sum([label.read_by_one, outcome]);
     }
 
-    /// Adds a row. `is_new` says of each class of the new model whether the old one lacks it.
+    /// Adds a row that both models can read.
     pub(super) fn add(
         &mut self,
         answers: [(&Catalogue, &Answer); 2],
         label_map: &LabelMap,
-        is_new: &[bool],
+        new_classes: &NewClasses,
     ) {
         let has_changed = self.add_unlabelled(answers, label_map);
         for (curve, (_, answer)) in self.curves.iter_mut().zip(answers) {
@@ -125,8 +125,7 @@ impl Counts {
         match (old.loss(), new.loss()) {
             (Some(old_loss), Some(new_loss)) => {
                 self.loss.add(old_loss, new_loss);
-                let takers = new.partial.best().iter().filter(|it| is_new[it.class as usize]);
-                let left = 1.0 - takers.map(|&it| new.partial.probability(it)).sum::<f64>();
+                let left = 1.0 - new_classes.probability(&new.partial);
                 let lost = new_loss.min(-ln(left.max(f64::EPSILON)));
                 self.lost_to_new_labels += (lost * UNITS_PER_LOSS) as u64;
             }
@@ -140,7 +139,7 @@ impl Counts {
         let name =
             |model: usize, class: u32| label_map.apply(&answers[model].0.labels()[class as usize]);
         let is_old_answer = |class| name(1, class) == name(0, old.partial.best()[0].class);
-        self.taken_rows.add([old, new], is_new, is_old_answer);
+        self.taken_rows.add([old, new], new_classes, is_old_answer);
         let has_label = old.class.or(new.class).is_some();
         self.blank_rows += u64::from(has_label && !old.has_features && !new.has_features);
         self.by_segment.add(&new.segments, &SegmentCounts::of([Some(old), Some(new)]));

@@ -82,7 +82,7 @@ impl Counts {
 }
 
 /// If the rows do not rule out a [large loss](Limits::large_loss) of top-1, says how many would. It is judged on `all`
-/// of them, and on those `of_old_classes` if others have new classes. Rows that those may take count as unchanged.
+/// of them, and on those `of_old_classes` if the models share any. Rows that new classes may take count as unchanged.
 pub(super) fn why_too_few(
     all: Outcomes,
     of_old_classes: Option<Outcomes>,

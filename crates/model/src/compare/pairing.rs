@@ -7,7 +7,7 @@ use rotamax_base::{Error, Result};
 use rotamax_features::{Catalogue, QueryOptions, RowReader};
 use rotamax_sources::{LabelMap, ListingRules, Part, Search, ValueCounts, list_parts_with};
 
-use super::{Counts, taken_rows::new_classes};
+use super::{Counts, taken_rows::NewClasses};
 use crate::{
     Answer, Answers, Batches, EVALUATED_TOP, Scorer, is_pipe,
     renaming::{RenamedClasses, dropped_renames},
@@ -30,14 +30,13 @@ pub(crate) struct Pairing {
 
 /// What follows from the two models' labels and the comparison's map.
 struct Labels {
-    /// Whether the old model lacks each class of the new one.
-    is_new: Vec<bool>,
+    new_classes: NewClasses,
     renamed: [RenamedClasses; 2],
     /// See [`dropped_renames`].
     dropped: LabelMap,
     /// The comparison's map with those renames.
     with_old_map: LabelMap,
-    is_new_under_old_map: Vec<bool>,
+    new_classes_under_old_map: NewClasses,
 }
 
 impl Labels {
@@ -45,9 +44,9 @@ impl Labels {
         let dropped = dropped_renames(catalogues[0], map);
         let with_old_map = dropped.after(map);
         Self {
-            is_new: new_classes(catalogues, map),
+            new_classes: NewClasses::of(catalogues, map),
             renamed: catalogues.map(|it| RenamedClasses::new(it, map)),
-            is_new_under_old_map: new_classes(catalogues, &with_old_map),
+            new_classes_under_old_map: NewClasses::of(catalogues, &with_old_map),
             dropped,
             with_old_map,
         }
@@ -86,7 +85,11 @@ impl Pairing {
         let catalogues = [old.catalogue(), new.catalogue()];
         let old_rows = match old_data {
             [] => rows(old, &parts).with_id_columns(by.to_vec()).numbered_for(new.catalogue())?,
-            _ => rows(old, &list_parts_with(old_data, &search)?),
+            _ => {
+                // A row that only the old model can read needs its segments too.
+                let by = if catalogues[0].options().expects_header() { by } else { &[] };
+                rows(old, &list_parts_with(old_data, &search)?).with_id_columns(by.to_vec())
+            }
         };
         let new_rows = rows(new, &parts).with_id_columns(by.to_vec());
         let mut answers =
@@ -157,14 +160,14 @@ impl Pairing {
             self.counts.add(
                 [(catalogues[0], &old), (catalogues[1], &new)],
                 label_map,
-                &labels.is_new,
+                &labels.new_classes,
             );
             if !labels.dropped.is_empty() {
                 let [old, new] = [old, new].map(|it| it.under_old_map(&labels.dropped));
                 self.counts.under_old_map.get_or_insert_default().add(
                     [(catalogues[0], &old), (catalogues[1], &new)],
                     &labels.with_old_map,
-                    &labels.is_new_under_old_map,
+                    &labels.new_classes_under_old_map,
                 );
             }
         }
@@ -204,7 +207,8 @@ impl Pairing {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.counts.memory_bytes() + self.labels.as_ref().map_or(0, |it| 2 * it.is_new.len() as u64)
+        self.counts.memory_bytes()
+            + self.labels.as_ref().map_or(0, |it| 2 * it.new_classes.memory_bytes())
     }
 
     /// Returns the counts, given how many rows each model has read, including the bad ones.

@@ -11,12 +11,44 @@ use rotamax_sources::{LabelMap, standard_label};
 use serde::{Deserialize, Serialize};
 
 use super::{estimate::Z, label_odds::UNITS_PER_LOSS};
-use crate::{Answer, renaming::RenamedClasses};
+use crate::{Answer, Partial, renaming::RenamedClasses};
 
-/// Says for each class of the new model whether the old one lacks it.
-pub(super) fn new_classes([old, new]: [&Catalogue; 2], map: &LabelMap) -> Vec<bool> {
-    let renamed = RenamedClasses::new(old, map);
-    new.labels().iter().map(|it| renamed.class_of(map.apply(it), old).is_none()).collect()
+/// The classes of the new model that the old one lacks.
+pub(super) struct NewClasses {
+    is_new: Vec<bool>,
+    count: usize,
+}
+
+impl NewClasses {
+    pub fn of([old, new]: [&Catalogue; 2], map: &LabelMap) -> Self {
+        let renamed = RenamedClasses::new(old, map);
+        let is_new = Vec::from_iter(
+            new.labels().iter().map(|it| renamed.class_of(map.apply(it), old).is_none()),
+        );
+        Self { count: is_new.iter().filter(|&&it| it).count(), is_new }
+    }
+
+    fn has(&self, class: u32) -> bool {
+        self.is_new[class as usize]
+    }
+
+    /// Returns their probability in the new model's answer. The classes beyond its best few share the rest evenly.
+    pub fn probability(&self, answer: &Partial) -> f64 {
+        let (mut own, mut rest, mut unlisted) = (0.0, 1.0_f64, self.count);
+        for &best in answer.best() {
+            let probability = answer.probability(best);
+            rest -= probability;
+            if self.has(best.class) {
+                (own, unlisted) = (own + probability, unlisted - 1);
+            }
+        }
+        let all_unlisted = (self.is_new.len() - answer.best().len()).max(1);
+        own + rest.max(0.0) * unlisted as f64 / all_unlisted as f64
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.is_new.len() as u64
+    }
 }
 
 /// Sums over the rows that the new model answers with a class which the old one lacks.
@@ -29,16 +61,15 @@ pub(super) struct TakenRows {
 }
 
 impl TakenRows {
-    /// Adds a row. Of each class of the new model, `is_new` says whether the old one lacks it, and `is_old_answer`
-    /// whether it has the label that the old one gave.
+    /// Adds a row. Of each class of the new model, `is_old_answer` says whether it has the label that the old one gave.
     pub fn add(
         &mut self,
         [old, new]: [&Answer; 2],
-        is_new: &[bool],
+        new_classes: &NewClasses,
         is_old_answer: impl Fn(u32) -> bool,
     ) {
         let best = new.partial.best();
-        if new.class.is_none() || !is_new[best[0].class as usize] {
+        if new.class.is_none() || !new_classes.has(best[0].class) {
             return;
         }
         if old.class.is_some() {
@@ -48,7 +79,7 @@ impl TakenRows {
         let share = |has: &dyn Fn(u32) -> bool| -> f64 {
             best.iter().filter(|it| has(it.class)).map(|&it| new.partial.probability(it)).sum()
         };
-        let odds = share(&is_old_answer) / share(&|class| is_new[class as usize]);
+        let odds = share(&is_old_answer) / share(&|class| new_classes.has(class));
         self.expected += (odds * UNITS_PER_LOSS) as u64;
     }
 
@@ -83,7 +114,7 @@ impl ClassMix {
         skipped: &[String],
         (test, margin): ([u64; 2], f64),
     ) -> Self {
-        let (model, is_new) = (catalogues[1], new_classes(catalogues, map));
+        let (model, is_new) = (catalogues[1], NewClasses::of(catalogues, map).is_new);
         let stats = model.stats();
         let total_weight: f64 = stats.classes.iter().map(|it| it.weight).sum();
         let skipped = Vec::from_iter(skipped.iter().map(|it| standard_label(it)));
@@ -104,6 +135,11 @@ impl ClassMix {
             weighted[side] += weight * config.label_weights.get(label).unwrap_or(&1.0);
         }
         Self { training, weighted, test: test.map(|rows| rows as f64), margin }
+    }
+
+    /// Whether the two models have any class in common.
+    pub fn has_old_classes(&self) -> bool {
+        self.training[0] > 0.0
     }
 
     /// The new classes' share of the training rows, and of the test rows.

@@ -284,7 +284,7 @@ impl Counts {
             let in_doubt = why_unmapped.or_else(|| self.why_new_classes_are_in_doubt(&test, &mix));
             test.cannot_tell = test.cannot_tell.or(in_doubt);
             if test.cannot_tell.is_none() {
-                let of_old_classes = (of_new_classes.rows > 0).then_some(of_old_classes);
+                let of_old_classes = mix.has_old_classes().then_some(of_old_classes);
                 let other_reading = || test.under_old_map.as_ref()?.test.cannot_tell.clone();
                 test.cannot_tell =
                     why_too_few(all, of_old_classes, test.excuses, limits).or_else(other_reading);
