@@ -154,7 +154,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [dialects.md](dialects.md) | A file's dialect is decided by exact tests, and so are the marks of missing labels. |
 | [what-the-writer-reads-back.md](what-the-writer-reads-back.md) | Four suspected faults in reading JSON Lines, dictionaries and streams, and why they stay. |
 | [addresses-and-stores.md](addresses-and-stores.md) | Addresses that are not paths, tables with logs, S3's refusals, and partitions. |
-| [weekly-gate.md](weekly-gate.md) | The gate's tolerance for the luck of training, new classes, and rows that cannot give a verdict. |
+| [weekly-gate.md](weekly-gate.md) | The gate's tolerance for the luck of training, new classes, and the proof that a pass needs. |
 | [moved-labels.md](moved-labels.md) | How the gate measures that labels were numbered afresh. |
 | [segments.md](segments.md) | How the gate stops a lost segment, and passes a new seed among thousands. |
 | [steady-answers.md](steady-answers.md) | Keeping last week's label, and its default odds. |

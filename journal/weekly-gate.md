@@ -182,6 +182,33 @@ doubt. They now count as unchanged.
 
 **Small classes.** The exemption of classes with under a tenth of the mean label's rows is gone. More rows of other classes should never excuse a loss.
 
+## Both rules, on weeks that had no part in the choice
+
+`new_classes.py --weeks 100 --first-seed 2000`, once with each program. Each trains its own models. The rules were chosen on seeds 0 to 59, and mended on 1000 to 1099. Cells count the models that passed, were called worse, and got status 2.
+
+| Models | Of | 0.12.0 | Now |
+|---|---|---|---|
+| Sound, nothing new | 100 | 100, 0, 0 | 100, 0, 0 |
+| Sound, a new department | 100 | 98, 1, 1 | 100, 0, 0 |
+| The same, with balanced classes | 100 | 92, 7, 1 | 100, 0, 0 |
+| The same, with twice its share of the test rows | 100 | 100, 0, 0 | 99, 1, 0 |
+| The same, with half of its test rows | 100 | 96, 3, 1 | 42, 0, 58 |
+| The same, with a fifth | 100 | 56, 42, 2 | 42, 0, 58 |
+| Sound, a split, with any of those test rows | 400 | 400, 0, 0 | 400, 0, 0 |
+| A split that the rows do not show, without its map | 100 | 26, 74, 0 | 18, 82, 0 |
+| Sound, on 25 test rows | 100 | 100, 0, 0 | 10, 0, 90 |
+| On 100 | 100 | 98, 1, 1 | 67, 1, 32 |
+| On 300 | 100 | 100, 0, 0 | 99, 0, 1 |
+| On 1,000 | 100 | 99, 0, 1 | 99, 0, 1 |
+| Spoilt by 2 points or more, with new classes | 971 | **99**, 871, 1 | **34**, 897, 40 |
+| The same, with nothing new | 143 | 0, 143, 0 | 0, 143, 0 |
+| Spoilt by 5 points or more, on 25 test rows | 77 | **45**, 29, 3 | **1**, 28, 48 |
+| On 100 | 77 | 8, 68, 1 | 2, 65, 10 |
+| On 300 | 77 | 0, 77, 0 | 0, 77, 0 |
+
+**What remains.** One spoilt model in 29 still passes. Of the 34, 28 are in splits without a label map, and the gate has no sound model to compare them with. The price is the question: over half of the sound departments whose test rows
+lag behind are now stopped until they get other rows.
+
 ## Exact rules of release 0.11.0
 
 - A class that is split off takes probability from the rest, so what the new model's own classes take is also allowed, up to 1 in

@@ -8,6 +8,6 @@
 
 **Test.** `python/tests/test_gate_proof.py`: `test_rows_that_are_misfiled_under_new_classes_are_not_excused`.
 
-**Cost.** Some sound weeks whose test rows lack the new classes now get status 2. A few losses of 2 or 3 points still pass.
+**Cost.** Of 100 sound weeks with half of a new department's test rows, 58 now get status 2. Of 971 spoilt models, 34 still pass, where 99 did.
 
 **Found by:** a tester of the promises.

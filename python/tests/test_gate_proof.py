@@ -75,8 +75,8 @@ def test_rows_that_are_misfiled_under_new_classes_are_not_excused() -> None:
 
 
 def test_the_log_loss_that_many_new_classes_cost_is_excused_beyond_a_rows_best_few() -> None:
-    rows, test = titles(1, 6000, 300, 0.45), titles(2, 12000, 300, 0.45)
-    assert train(rows[rows.label >= 150]).compare(train(rows), test)["test"]["passes"]
+    rows, test = titles(1, 4000, 100, 0.35), titles(2, 12000, 100, 0.35)
+    assert train(rows[rows.label >= 50]).compare(train(rows), test)["test"]["passes"]
 
 
 def test_too_few_test_rows_of_new_classes_do_not_make_a_sound_model_worse() -> None:
