@@ -286,6 +286,11 @@ impl Leader {
         MembershipSummary { up, known, needs_the_rest, is_stalled }
     }
 
+    /// How many members there are, up or down.
+    pub fn member_count(&self) -> usize {
+        self.cluster.members.len()
+    }
+
     /// The members that have no session with this leader.
     pub fn members_without_session(&self) -> Vec<rotamax_wire::Peer> {
         let members = self.cluster.members.iter().filter(|it| it.session.is_none());

@@ -41,6 +41,12 @@ pub trait Runtime: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Runs work that is usually brief, and that must neither wait for other work nor delay a heartbeat. By
+    /// default it runs at once, which suits a clock that stands still meanwhile.
+    fn run_aside(&self, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
+
     /// Calls `step` on a thread for blocking work until it returns false. The simulator lets other
     /// events happen between the steps.
     fn spawn_steps(&self, mut step: Box<dyn FnMut() -> bool + Send>) {

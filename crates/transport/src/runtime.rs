@@ -48,6 +48,17 @@ impl Runtime for TokioRuntime {
         self.handle.spawn_blocking(work);
     }
 
+    fn run_aside(&self, work: Box<dyn FnOnce() + Send>) {
+        let work = std::sync::Arc::new(std::sync::Mutex::new(Some(work)));
+        let run = move || {
+            work.lock().expect("only one thread runs it").take().into_iter().for_each(|it| it())
+        };
+        // There may be no memory for another stack.
+        if self.spawn_apart(Box::new(run.clone())).is_err() {
+            run();
+        }
+    }
+
     fn spawn_apart(&self, work: Box<dyn FnOnce() + Send>) -> Result<()> {
         let handle = self.handle.clone();
         let started = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(move || {

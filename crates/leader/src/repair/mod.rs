@@ -399,7 +399,12 @@ fn excess_of(
     desired: DesiredReplicas,
 ) -> Option<Excess> {
     let set_aside = cluster.replicas.set_aside().of(&digest);
-    if copies.len() <= desired.most() && set_aside.is_empty() {
+    // A schedule has a scratch copy on every node.
+    let has_only_scratch_to_spare = || {
+        desired.keep_scratch
+            && copies.iter().filter(|it| it.is_fsynced()).count() <= desired.replicas.into()
+    };
+    if (copies.len() <= desired.most() || has_only_scratch_to_spare()) && set_aside.is_empty() {
         return None;
     }
     let (kept, mut others) = choose_copies(cluster, copies, desired);
@@ -427,10 +432,14 @@ fn choose_copies<'a>(
     // A leaving node keeps its copies, because they cost nothing and it may yet stay.
     let mut ranked =
         Vec::from_iter(copies.iter().rev().filter(|it| !cluster.replicas.is_leaving(it)));
-    ranked.sort_by_cached_key(|it| copies.iter().position(|other| other.node == it.node));
+    let mut by_node = BTreeMap::<_, (usize, Vec<&Replica>)>::new();
+    for (position, it) in copies.iter().enumerate() {
+        by_node.entry(&it.node).or_insert((position, Vec::new())).1.push(it);
+    }
+    ranked.sort_by_cached_key(|it| by_node[&it.node].0);
     let is_replaced = |it: &Replica| {
-        let later = copies.iter().skip_while(|other| !std::ptr::eq(*other, it)).skip(1);
-        later.filter(|newer| newer.is_fsynced()).any(|newer| newer.node == it.node)
+        let later = by_node[&it.node].1.iter().skip_while(|other| !std::ptr::eq(**other, it));
+        later.skip(1).any(|newer| newer.is_fsynced())
     };
     // The nodes of its copyset keep the object, then a node in a second zone, and then those that have
     // had it longest, unless their disks are crowded or they have a fresh notice. Even on a crowded disk, one
@@ -441,11 +450,11 @@ fn choose_copies<'a>(
     let is_crowded = |it: &Replica| cluster.members.is_crowded(&cluster.members[&it.node]);
     let may_go = |it: &Replica| cluster.members.fresh_notice(&cluster.members[&it.node]);
     let notice = |it: &Replica| cluster.members[&it.node].notice;
-    ranked.sort_by_key(|it| {
+    ranked.sort_by_cached_key(|it| {
         (!it.is_fsynced(), is_replaced(it), notice(it), may_go(it), is_crowded(it), is_astray(it))
     });
     let first_zone = zone(ranked[0]);
-    ranked[1..].sort_by_key(|it| {
+    ranked[1..].sort_by_cached_key(|it| {
         (is_replaced(it), is_crowded(it), may_go(it), is_astray(it), zone(it) == first_zone)
     });
     let mut hosts = BTreeSet::new();

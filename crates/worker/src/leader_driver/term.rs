@@ -31,6 +31,8 @@ use crate::{
 
 /// When this many events are waiting, their senders wait too.
 const MAX_EVENTS: usize = 4096;
+/// From this many members on, the state machine runs on a thread of its own.
+const MANY_MEMBERS: usize = 100;
 
 const _: () = assert!(
     MAX_MESSAGE_BYTES <= MAX_FRAME_BYTES,
@@ -124,9 +126,10 @@ impl LeaderDriver {
         let is_in_state = self.log_facts().is_some();
         let mut updates = FuturesUnordered::new();
         let mut messages = Vec::new();
-        let mut awake_at = self.runtime.now();
+        let (mut awake_at, mut events) = (self.runtime.now(), Vec::new());
         loop {
-            let actions = as_metadata(|| leader.advance(self.runtime.now()));
+            let actions;
+            (leader, actions) = self.step(leader, std::mem::take(&mut events)).await?;
             self.memory.set_leader_bytes(leader.overhead_bytes());
             dispatcher.set_awaits_newer_nodes(leader.awaits_newer_nodes());
             if let Some(resignation) = leader.resignation() {
@@ -193,12 +196,30 @@ impl LeaderDriver {
             messages.extend(dispatcher.take_unsent_tasks());
             for message in messages.drain(..) {
                 match dispatcher.accept(now, message) {
-                    Ok(Some(event)) => leader.handle(self.runtime.now(), event),
-                    Ok(None) => {}
+                    Ok(event) => events.extend(event),
                     Err(alarm) => return Err(self.records.raise_alarm(fence, alarm).await),
                 }
             }
         }
+    }
+
+    /// Gives the state machine these events, and advances it.
+    ///
+    /// With many members that can take seconds, as when a third of them have just gone. It then runs on another
+    /// thread, or every session would time out meanwhile, and their ends would make the next step longer still.
+    async fn step(&self, mut leader: Leader, events: Vec<Event>) -> Result<(Leader, Vec<Action>)> {
+        let (runtime, is_brief) = (self.runtime.clone(), leader.member_count() < MANY_MEMBERS);
+        let step = move || {
+            events.into_iter().for_each(|event| leader.handle(runtime.now(), event));
+            let actions = as_metadata(|| leader.advance(runtime.now()));
+            (leader, actions)
+        };
+        if is_brief {
+            return Ok(step());
+        }
+        let (sender, stepped) = tokio::sync::oneshot::channel();
+        self.runtime.run_aside(Box::new(move || drop(sender.send(step()))));
+        stepped.await.map_err(|_| Error::internal("the leader has panicked"))
     }
 
     fn resign(&self, resignation: Resignation) -> Error {

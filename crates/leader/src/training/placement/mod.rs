@@ -340,13 +340,12 @@ impl SlicePlacement {
         is_worth_waiting_for: impl Fn(&NodeName, Duration) -> bool,
     ) {
         let suspected_since = |node: &NodeName| cluster.members[node].suspected_since;
-        let is_replaceable = |run| {
-            let working = self
-                .replicas
-                .values()
-                .filter(|it| it.is_loaded() && suspected_since(&it.peer.name).is_none());
-            self.fewest_replicas(&self.replica_counts(working), run) > 0
-        };
+        let working = self
+            .replicas
+            .values()
+            .filter(|it| it.is_loaded() && suspected_since(&it.peer.name).is_none());
+        let counts = std::cell::LazyCell::new(|| self.replica_counts(working));
+        let is_replaceable = |run| self.fewest_replicas(&counts, run) > 0;
         let suspected = self.replicas.iter().filter(|(node, it)| {
             suspected_since(node)
                 .is_some_and(|since| is_replaceable(it.run) && !is_worth_waiting_for(node, since))
