@@ -62,6 +62,9 @@ Two first versions failed in the simulator, once its store had a capacity:
 - After a slow spell of 15 s, 300 nodes had no leader 45 s later. Each had waited long enough to report the dead leader as unreachable, and
   their conflicts filled the store. A node now reports only a leader whose lease it has seen renewed, and tries once.
 
+A run's first leader no longer waits 3.9 s for nodes that might know of emptied records. In that time a thousand nodes would each look several times,
+and a run whose records were emptied could at worst train its one job again, to the same bits.
+
 ## Reads of data
 
 The plan was for the leader to limit the cluster's reads. A window in each reader, which halves when answers begin a second late, does that

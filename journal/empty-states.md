@@ -18,6 +18,10 @@ the next run's state, each left a gap in the log that nobody could cross. Only t
 Two nodes that claim to be two machines, and share one unmounted folder, would still pass. So a node also founds nothing while a leader
 keeps calling it. A run is exempt, since its job waits for most of its machines anyway.
 
+Two flaws of the first version showed later. A tester found that the last machine of a cluster could not recover its lost state, so
+`recover --force` now stands in for the second machine. And once the simulator's tests of `recover` also ran on a state, two new nodes founded a
+cluster ahead of a node with a disk. They had left it the usual head start, but had shown themselves only afterwards. Now every look at an empty log does.
+
 A leader appends before it looks. If its folder is unmounted and an older, empty one shows through, it leaves one entry there. So the same
 proof is needed to go on from any entry that lacks its predecessor.
 

@@ -54,4 +54,4 @@ The profiles `run-publish-folder` and `run-publish-bucket` showed that in their 
 
 A run's first leader comes 3.9 s after its first node. An empty node waits that long before it founds a cluster, in case the records have been emptied under nodes that are up.
 Without the wait in runs, the leader came after 0.15, 0.26 and 0.11 s, and six profiles of `run` passed. That is the commit "Elect a run's first leader at once".
-It was reverted, because the wait is a guard, and no test empties a run's records.
+It was reverted, because the wait is a guard, and no test empties a run's records. [crowds.md](crowds.md) later removed it.

@@ -10,6 +10,7 @@ been limited.
 
 **Test.** The case of this name.
 
-**Cost.** None.
+**Cost.** The bucket's client still takes about 5 MiB, so a node's caches leave it 6. Tasks do not, and under this load nodes still peaked at up to
+91 MiB without that margin, where with etcd they reach 67. Why the gap is so wide was not found.
 
 **Found by:** the checker of histories.

@@ -50,6 +50,9 @@ pub trait Etcd: Send + Sync + 'static {
         None
     }
 
+    /// Lets this process begin such a log by itself, on an operator's word that its store is the right one.
+    fn vouch_for_store(&self) {}
+
     /// Makes one small write to the store of such a log, to see whether this machine can.
     async fn probe(&self) -> Result<()> {
         Ok(())
@@ -63,6 +66,8 @@ pub struct LogFacts {
     pub nodes: u32,
     /// Whether it lasts for one run, and so cannot be the emptied log of an older cluster.
     pub is_of_run: bool,
+    /// Whether it is empty or broken, and this process waits to see a second machine there.
+    pub awaits_company: bool,
     /// The latest revision that another process is known to have written.
     pub others_wrote_at: u64,
     /// If another's lease may have ended, the time from which the next look can tell.

@@ -75,14 +75,14 @@ impl Drop for Listed {
 }
 
 /// Has the node leave room for its writers: from its start for what each usually takes, and for more once it is
-/// seen to take more.
-pub(crate) async fn charge_writers(node: Arc<Node>) {
+/// seen to take more. It always leaves `other_bytes` beside that.
+pub(crate) async fn charge_writers(node: Arc<Node>, other_bytes: u64) {
     let usual_bytes = WRITER_BYTES + rotamax_sources::transfers::sending_bytes();
     let mut writers = WRITERS.subscribe();
     loop {
         let pids = writers.borrow_and_update().clone();
         let bytes_of = |&pid: &u32| private_bytes(pid).unwrap_or(0).max(usual_bytes);
-        node.set_writers_memory(pids.iter().map(bytes_of).sum());
+        node.set_writers_memory(other_bytes + pids.iter().map(bytes_of).sum::<u64>());
         tokio::select! {
             _ = writers.changed() => {}
             () = tokio::time::sleep(TIME_BETWEEN_MEASUREMENTS), if !pids.is_empty() => {}

@@ -24,6 +24,9 @@ use crate::{
 /// buffers can hold about 80 KiB, which comes out of what the node keeps for its process.
 const MEMORY_PER_CLIENT_CONNECTION: u64 = 512 << 10;
 
+/// What the client of a state's bucket takes, with its threads and its connections. The node's caches leave it room.
+const BUCKET_CLIENT_BYTES: u64 = 6 << 20;
+
 /// Where a cluster elects its leader and keeps its records.
 pub enum RecordsHome {
     /// In etcd.
@@ -248,7 +251,13 @@ async fn serve(
     notice::drain_on_sigterm(node.clone(), drained_status)?;
     started(RunningNode { node: node.clone(), spec, link_rate: settings.link_rate, network });
     tokio::spawn(process::trim_heap());
-    tokio::spawn(archive_writer::charge_writers(node.clone()));
+    let state_bytes = match &settings.records {
+        RecordsHome::Store { state, .. } if state.location().local_path().is_none() => {
+            BUCKET_CLIENT_BYTES
+        }
+        _ => 0,
+    };
+    tokio::spawn(archive_writer::charge_writers(node.clone(), state_bytes));
     if settings.disk_bytes.is_none() {
         tokio::spawn(disk_budget::follow_free_space(
             node.clone(),

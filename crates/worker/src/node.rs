@@ -458,6 +458,9 @@ impl Node {
             Request::Recover(it) => {
                 let mut connection = Responder::new(connection, &it);
                 follower.learn_withdrawals(&it.options.withdrawals);
+                if it.options.force {
+                    follower.note_forced_recovery();
+                }
                 let recovery = async {
                     let recovery = records.recover(it.options, self.ask(ListJobs)).await;
                     recovery.inspect(|_| follower.note_recovery())

@@ -3,7 +3,7 @@
 //! Transactions are applied in one order, as in the real one. But answers can be lost, a request
 //! can land long after its sender gave up, and reads outside a transaction can be stale.
 
-use std::{cell::RefCell, collections::BTreeMap, ops::Bound, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, ops::Bound, rc::Rc, time::Duration};
 
 use futures::channel::oneshot;
 use rotamax_base::{Error, Result};
@@ -68,7 +68,12 @@ pub(super) struct Store {
     damage: Option<Damage>,
     /// How often each node has moved on to the next member.
     member_changes: BTreeMap<usize, usize>,
+    /// If it only mirrors a log, what takes a snapshot of that, and a snapshot of the empty one.
+    log: Option<(fn() -> LogSnapshot, LogSnapshot)>,
 }
+
+/// Restores the store of the records' log.
+pub(super) type LogSnapshot = Rc<dyn Fn()>;
 
 /// A key that some members return wrongly, until it is written again.
 struct Damage {
@@ -87,8 +92,8 @@ pub(super) fn reset() {
 }
 
 /// Makes etcd's revisions those of the records' log, whose first entry has the number 1.
-pub(super) fn begin_mirroring() {
-    STORE.set(Store::default());
+pub(super) fn begin_mirroring(snapshot_of_log: fn() -> LogSnapshot) {
+    STORE.set(Store { log: Some((snapshot_of_log, snapshot_of_log())), ..Store::default() });
 }
 
 /// Returns the term that this process holds.
@@ -119,6 +124,7 @@ pub struct Snapshot {
     revision: u64,
     keys: BTreeMap<String, Entry>,
     leases: Vec<(LeaseId, Duration)>,
+    log: Option<LogSnapshot>,
 }
 
 /// Takes a snapshot. A test must call this before it restores or erases etcd, because only from
@@ -127,12 +133,18 @@ pub fn snapshot() -> Snapshot {
     STORE.with_borrow(|store| {
         (observer().checkpoint)(store.position.map_or(0, LogPosition::changes), store.state());
         let leases = store.leases.iter().map(|(&id, lease)| (id, lease.ttl)).collect();
-        Snapshot { revision: store.revision, keys: store.keys.clone(), leases }
+        Snapshot {
+            revision: store.revision,
+            keys: store.keys.clone(),
+            leases,
+            log: store.log.as_ref().map(|(take, _)| take()),
+        }
     })
 }
 
 /// Restores every member from the snapshot. Requests that are on their way reach the restored etcd.
-pub fn restore(Snapshot { revision, keys, leases }: Snapshot) {
+pub fn restore(Snapshot { revision, keys, leases, log }: Snapshot) {
+    log.inspect(|restore| restore());
     trace::note(format_args!("FAULT etcd goes back to revision {revision}"));
     STORE.with_borrow_mut(|store| {
         (store.revision, store.keys) = (revision, keys);
@@ -147,7 +159,13 @@ pub fn restore(Snapshot { revision, keys, leases }: Snapshot) {
 
 /// Empties etcd, as if every member had lost its disk.
 pub fn erase() {
-    restore(Snapshot { revision: 1, keys: BTreeMap::new(), leases: Vec::new() });
+    let log = STORE.with_borrow(|store| store.log.as_ref().map(|(_, empty)| empty.clone()));
+    restore(Snapshot {
+        revision: log.is_none().into(),
+        keys: BTreeMap::new(),
+        leases: Vec::new(),
+        log,
+    });
 }
 
 /// Overwrites the records' lineage, as another version of the program might have.

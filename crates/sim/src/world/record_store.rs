@@ -7,6 +7,7 @@
 use std::{
     cell::RefCell,
     collections::BTreeMap,
+    rc::Rc,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -45,6 +46,8 @@ struct Bucket {
     objects: BTreeMap<(String, String), Vec<u8>>,
     /// The entries that have extended the log, and who wrote each.
     history: Vec<(Session, LogEntry)>,
+    /// How often it has gone back.
+    restores: u32,
     /// How long the next append waits before it is sent.
     stall: Option<Duration>,
     keeps_backups: bool,
@@ -78,7 +81,17 @@ pub(super) fn reset() {
 /// before the cluster starts.
 pub fn choose(nodes: u32, delay: Duration) {
     BUCKET.set(Some(Bucket { nodes, delay, ..Bucket::default() }));
-    etcd::begin_mirroring();
+    etcd::begin_mirroring(snapshot);
+}
+
+fn snapshot() -> etcd::LogSnapshot {
+    let (objects, history) = with_bucket(|it| (it.objects.clone(), it.history.clone()));
+    Rc::new(move || {
+        with_bucket(|it| {
+            (it.objects, it.history) = (objects.clone(), history.clone());
+            it.restores += 1;
+        });
+    })
 }
 
 /// Gives the store a capacity, for the requests that come from now on.
@@ -295,15 +308,19 @@ impl Bucket {
 struct Checked {
     log: RecordLog,
     session: Session,
-    last_written: Mutex<u64>,
+    last_written: Mutex<(u32, u64)>,
 }
 
 #[async_trait]
 impl Etcd for Checked {
     async fn transact(&self, transaction: Transaction) -> Result<Verdict> {
         self.session.note_sending(&transaction);
-        let began_at = with_bucket(|it| it.history.len() as u64);
+        let (began_at, restores) = with_bucket(|it| (it.history.len() as u64, it.restores));
         let verdict = self.log.transact(transaction.clone()).await?;
+        // The history to which it belongs may be gone.
+        if with_bucket(|it| it.restores) != restores {
+            return Ok(verdict);
+        }
         let (Verdict { applied, revision, .. }, Transaction { when, then }) =
             (&verdict, transaction);
         let prefixes = Vec::from_iter(then.iter().filter_map(|it| match it {
@@ -319,9 +336,13 @@ impl Etcd for Checked {
                 "the verdict of revision {revision} is wrong"
             );
             if has_written {
-                let before = std::mem::replace(&mut *self.last_written.lock().unwrap(), *revision);
+                let before = std::mem::replace(
+                    &mut *self.last_written.lock().unwrap(),
+                    (restores, *revision),
+                );
                 require!(
-                    bucket.history[compared_at as usize].0 == self.session && before != *revision,
+                    bucket.history[compared_at as usize].0 == self.session
+                        && before != (restores, *revision),
                     "entry {revision} is not the transaction that was confirmed"
                 );
             }
@@ -351,6 +372,10 @@ impl Etcd for Checked {
 
     fn log_facts(&self) -> Option<LogFacts> {
         self.log.log_facts()
+    }
+
+    fn vouch_for_store(&self) {
+        self.log.vouch_for_store();
     }
 
     async fn probe(&self) -> Result<()> {

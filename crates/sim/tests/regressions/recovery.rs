@@ -7,7 +7,21 @@ use rotamax_sim::{FaultRates, Trigger, count_of, etcd, sleep};
 use rotamax_wire::{ClusterView, ListJobs, RecoverOptions, StoredCopy, Timeouts, record::Key};
 use rotamax_worker::{LINEAGE_KEY, STATE_PREFIX};
 
-use crate::*;
+use crate::{on_many_seeds as with_etcd_only, *};
+
+/// Runs a test with etcd, and then with the records in a store. A test runs `with_etcd_only` if it has a fault that only
+/// etcd has, forges records, or leaves a gap in a log, which the checker cannot follow.
+fn on_many_seeds<F: Future<Output = ()> + 'static>(test: fn() -> F) {
+    with_etcd_only(test);
+    for seed in 0..5 {
+        println!("seed {seed}, in a store");
+        let in_store = async move {
+            rotamax_sim::record_store::choose(10, Duration::from_millis(10));
+            test().await;
+        };
+        simulate(seed, in_store).assert_clean();
+    }
+}
 
 async fn recover(cluster: &Cluster) {
     assert!(cluster.recover(RecoverOptions::default()).await.unwrap().recovered);
@@ -286,8 +300,8 @@ fn an_empty_node_founds_no_cluster_while_the_others_wait_for_their_silent_leader
         recover(&cluster).await;
         assert_eq!(query(&cluster, job).await, Ok(3));
     }
-    on_many_seeds(|| with_failure_timeout(seconds(10)));
-    on_many_seeds(|| with_failure_timeout(seconds(90)));
+    with_etcd_only(|| with_failure_timeout(seconds(10)));
+    with_etcd_only(|| with_failure_timeout(seconds(90)));
 }
 
 /// Restores etcd from a snapshot that names the first `members` of `nodes` nodes. Its leader restarts
@@ -418,7 +432,7 @@ fn a_command_outlasts_the_wait_of_a_restarted_cluster_with_long_timeouts() {
 /// The checker would not let a job number be used twice, so the new cluster's count is forged.
 #[test]
 fn a_cluster_can_be_recovered_after_a_job_was_submitted_to_the_emptied_etcd() {
-    on_many_seeds(|| async {
+    with_etcd_only(|| async {
         let (cluster, _) = cluster_and_old_snapshot(3).await;
         found_another_cluster(&cluster).await;
         cluster.crash(0);
@@ -450,7 +464,7 @@ fn a_cluster_can_be_recovered_after_a_job_was_submitted_to_the_emptied_etcd() {
 /// The stray cluster's count of jobs is forged, as in the test above.
 #[test]
 fn a_stray_node_that_comes_first_to_the_emptied_etcd_does_not_choose_the_cluster() {
-    on_many_seeds(|| async {
+    with_etcd_only(|| async {
         let (cluster, _) = cluster_and_old_snapshot(3).await;
         found_another_cluster(&cluster).await;
         cluster.crash(0);
@@ -481,7 +495,7 @@ fn a_stray_node_that_comes_first_to_the_emptied_etcd_does_not_choose_the_cluster
 
 #[test]
 fn a_stray_node_that_wins_an_election_does_not_make_a_request_bad_input() {
-    on_many_seeds(|| async {
+    with_etcd_only(|| async {
         let (cluster, _) = cluster_and_old_snapshot(3).await;
         found_another_cluster(&cluster).await;
         cluster.crash(0);
@@ -632,7 +646,7 @@ fn etcd_is_lost_again_and_again_while_jobs_train() {
 
 #[test]
 fn a_leader_whose_transactions_all_fail_gives_way_though_its_lease_is_renewed() {
-    on_many_seeds(|| async {
+    with_etcd_only(|| async {
         let (cluster, job) = start_job(NodePlan::large(3), JobPlan::default()).await;
         let leader = cluster.leader().await;
         etcd::refuse_transactions_of(Some(leader));
@@ -643,7 +657,7 @@ fn a_leader_whose_transactions_all_fail_gives_way_though_its_lease_is_renewed() 
 
 #[test]
 fn records_of_another_version_are_refused_and_left_alone() {
-    on_many_seeds(|| async {
+    with_etcd_only(|| async {
         let (cluster, _) = finished_job(3).await;
         power_off(&cluster);
         let (files, keys): (_, Vec<Key>) = (saved_files(), etcd::record_keys());
@@ -659,7 +673,7 @@ fn records_of_another_version_are_refused_and_left_alone() {
 /// The nodes' disks are new, so only etcd can stop them.
 #[test]
 fn records_that_are_too_old_are_refused_before_anything_is_written_to_etcd() {
-    on_many_seeds(|| async {
+    with_etcd_only(|| async {
         let (cluster, _) = finished_job(3).await;
         power_off(&cluster);
         cluster.nodes().into_iter().for_each(|node| disk::replace(node, disk::Image::default()));
@@ -699,7 +713,7 @@ fn damage_record(members: &[usize], way: usize) {
 
 #[test]
 fn a_damaged_record_is_written_again_from_another_member_or_from_a_replica() {
-    on_many_seeds(|| async {
+    with_etcd_only(|| async {
         let (cluster, job) = finished_job(4).await;
         let files = saved_files();
         for (members, way) in
@@ -723,8 +737,8 @@ fn a_damaged_record_is_written_again_from_another_member_or_from_a_replica() {
 
 #[test]
 fn records_that_cannot_be_mended_stop_the_cluster_until_it_is_recovered() {
-    on_many_seeds(|| lose_the_lineage(|mut found| found.value.pop().map(|_| found)));
-    on_many_seeds(|| lose_the_lineage(|_| None));
+    with_etcd_only(|| lose_the_lineage(|mut found| found.value.pop().map(|_| found)));
+    with_etcd_only(|| lose_the_lineage(|_| None));
 }
 
 async fn lose_the_lineage(change: fn(KeyValue) -> Option<KeyValue>) {
@@ -768,7 +782,7 @@ fn whatever_a_client_was_told_survives_the_loss_of_etcd_and_the_leaders_disk_a_m
 
 #[test]
 fn clients_are_told_that_etcd_is_full_and_the_cluster_goes_on_once_it_is_not() {
-    on_many_seeds(|| async {
+    with_etcd_only(|| async {
         let (cluster, job) = finished_job(2).await;
         etcd::set_full(true);
         for _ in 0..3 {

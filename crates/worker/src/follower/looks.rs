@@ -32,7 +32,7 @@ impl Waiting {
     pub fn pause(self, log: LogFacts, timeouts: Timeouts, share: f64) -> Duration {
         let (nodes, heartbeat) = (self.crowd.unwrap_or(log.nodes), timeouts.heartbeat());
         let mut longest = (heartbeat / 2 * nodes).min(MOST_TIMEOUTS * timeouts.failure_timeout);
-        if self.defers {
+        if self.defers || log.awaits_company {
             // A longer pause would count as the end of this election.
             longest = longest.min(timeouts.failure_timeout / 2);
         }
@@ -55,8 +55,13 @@ mod tests {
         Waiting { crowd: Some(1024), waited: Duration::ZERO, lease_ends_in: None, defers: false };
 
     fn pause(waiting: Waiting, share: f64) -> f64 {
-        let log =
-            LogFacts { nodes: 1024, is_of_run: true, others_wrote_at: 0, lease_ends_at: None };
+        let log = LogFacts {
+            nodes: 1024,
+            is_of_run: true,
+            awaits_company: false,
+            others_wrote_at: 0,
+            lease_ends_at: None,
+        };
         waiting.pause(log, Timeouts::default(), share).as_secs_f64()
     }
 

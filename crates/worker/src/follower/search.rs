@@ -82,6 +82,19 @@ impl Follower {
         self.summoned.notify_one();
     }
 
+    /// An operator forces a recovery, perhaps because no other machine is left. If this node has the cluster's disk,
+    /// and no leader shows that the records live on elsewhere, it may then begin an empty state alone.
+    pub fn note_forced_recovery(&self) {
+        if self.records.positions().latest.is_some() && !self.is_being_summoned() {
+            self.driver.vouch_for_store();
+        }
+    }
+
+    fn is_being_summoned(&self) -> bool {
+        let limit = 2 * self.timeouts.failure_timeout;
+        self.state().summoned_at.is_some_and(|at| self.runtime.now() < at + limit)
+    }
+
     /// Has this node look at once, because it has just ended a recovery and nobody leads.
     pub fn note_recovery(&self) {
         self.should_look.notify_one();
@@ -326,9 +339,7 @@ impl Follower {
 
     /// Whether a leader keeps calling this new node, although the state that it sees has never had one.
     async fn sees_another_state(&self) -> Result<bool> {
-        let is_recent = |at| self.runtime.now() < at + 2 * self.timeouts.failure_timeout;
-        let is_called = self.state().summoned_at.is_some_and(is_recent);
-        Ok(is_called
+        Ok(self.is_being_summoned()
             && self.records.positions().latest.is_none()
             && self.records.peek_lineage().await?.is_none())
     }

@@ -139,6 +139,11 @@ impl LeaderDriver {
         *self.away.lock().unwrap() = nodes;
     }
 
+    /// See [`Etcd::vouch_for_store`].
+    pub fn vouch_for_store(&self) {
+        self.etcd.vouch_for_store();
+    }
+
     /// See [`Etcd::log_facts`].
     pub fn log_facts(&self) -> Option<LogFacts> {
         self.etcd.log_facts()

@@ -44,6 +44,15 @@ impl Founding {
         *self.company.lock().unwrap() = Company::NotSought;
     }
 
+    /// Takes an operator's word in the place of a second machine.
+    pub fn vouch(&self) {
+        *self.company.lock().unwrap() = Company::Seen;
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        matches!(*self.company.lock().unwrap(), Company::Sought(_))
+    }
+
     /// Fails until a second machine has been seen to write here.
     pub async fn check_company(&self, objects: &Objects) -> Result<()> {
         let found: Option<Sign> = objects.read(LEASES, FOUNDER).await?;

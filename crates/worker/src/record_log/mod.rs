@@ -275,8 +275,14 @@ impl RecordLog {
         let has_known_a_leader = tail.entry.lease().is_some();
         self.catch_up(&mut tail, &self.objects.with_attempts(ATTEMPTS_OF_A_PEEK)).await?;
         let entry = tail.entry.clone();
-        if tail.is_rooted {
-            self.founding.iter().for_each(Founding::reset);
+        match &self.founding {
+            Some(founding) if tail.is_rooted => founding.reset(),
+            // A new node that leaves an empty log to the nodes with disks must keep showing itself to them.
+            Some(founding) if entry.number == 0 => {
+                let checked = founding.check_company(&self.objects).await;
+                checked.inspect_err(|_| tail.checked_at = None)?;
+            }
+            _ => {}
         }
         drop(tail);
         match entry.lease().filter(|_| has_known_a_leader && !self.leads_after(&entry)) {
@@ -340,9 +346,14 @@ impl Etcd for RecordLog {
         Some(LogFacts {
             nodes: self.nodes,
             is_of_run: self.founding.is_none(),
+            awaits_company: self.founding.as_ref().is_some_and(Founding::is_waiting),
             others_wrote_at,
             lease_ends_at: lease.and_then(|it| self.leases.ends_at(it)),
         })
+    }
+
+    fn vouch_for_store(&self) {
+        self.founding.iter().for_each(Founding::vouch);
     }
 
     async fn probe(&self) -> Result<()> {

@@ -50,7 +50,12 @@ async fn add_page(
 pub(super) async fn remove_before(objects: &Objects, previous: u64) -> Result<()> {
     let is_numbered = |name: &str| name.split('.').all(|it| it.parse::<u64>().is_ok());
     for folder in [LOG, SNAPSHOTS] {
-        let names = objects.list(folder, "").await?.into_iter().map(|(name, _)| name);
+        let names = objects.list(folder, "").await?;
+        // The state has been emptied or has gone back meanwhile, and these are another history's.
+        if !names.iter().any(|(name, _)| is_numbered(name) && *name > name_of(previous)) {
+            return Ok(());
+        }
+        let names = names.into_iter().map(|(name, _)| name);
         let names = Vec::from_iter(names.filter(|it| is_numbered(it) && *it < name_of(previous)));
         objects.delete(folder, &names).await?;
     }

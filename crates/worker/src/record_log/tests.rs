@@ -224,6 +224,12 @@ fn a_cluster_is_founded_only_while_two_machines_write_to_its_state() {
         assert_eq!(store.count(LOG_FOLDER), 0);
         found(&store).await;
         lead(&log("c")).await.unwrap();
+
+        store.with(|it| it.objects.clear());
+        let survivor = log("a");
+        survivor.peek(LEADER_KEY).await.unwrap_err();
+        survivor.vouch_for_store();
+        lead(&survivor).await.unwrap();
     });
 }
 

@@ -9,7 +9,7 @@ use rotamax_wire::{
 use super::{value::Value, *};
 use crate::{
     etcd::{Fence, LEADER_KEY, LINEAGE_KEY, put},
-    testing::{MemoryDisk, TIMEOUT, World, hello},
+    testing::{FakeEtcd, MemoryDisk, TIMEOUT, World, hello},
 };
 
 const CLUSTER: u64 = 7;
@@ -634,5 +634,40 @@ fn records_that_lack_a_members_changes_are_not_migrated() {
         write(&mut replicator, &ahead, "lost by etcd").await;
         let (result, version) = migrate(world, &elected).await;
         assert_eq!((result.unwrap_err().kind, version), (ErrorKind::NeedsRecovery, 3));
+    });
+}
+
+#[test]
+fn a_member_that_uses_another_etcd_does_not_hold_up_a_migration() {
+    World::run(async |world| {
+        let mut replicator = write_version_3(world).await;
+        let (node, etcd) = (world.node("b"), Arc::new(FakeEtcd::default()) as Arc<dyn Etcd>);
+        let files = RecordFiles::open(Arc::new(MemoryDisk::default())).unwrap();
+        let original = serve(
+            world,
+            "b",
+            RecordReplica::new(&node.shared, &etcd, files, &node.store, &node.peers),
+        );
+        replicator.admit(0, &mut hello("b")).unwrap();
+        write(&mut replicator, &original, "since the backup").await;
+        assert_eq!(migrate(world, &replica(world, "a")).await, (Ok(()), 4));
+    });
+}
+
+#[test]
+fn a_recovery_notes_the_addresses_at_which_the_members_answered() {
+    World::run(async |world| {
+        let (restored, mut replicator) = (replica(world, "a"), replicator(&["a"]));
+        let mut spec = hello("a").spec;
+        spec.peer.address = "in the original cluster".into();
+        replicator.begin(vec![(Key::Node("a".into()), serde_json::to_vec(&spec).ok())]);
+        replicator.confirm();
+        write(&mut replicator, &restored, "any").await;
+        raise_alarm(world, &restored, replicator.position()).await;
+        recover(&restored, true).await.unwrap();
+        let records = Records::from_etcd(world.etcd.peek("").await.unwrap());
+        let node = records.state().unwrap()[&Key::Node("a".into())].to_plain();
+        assert_eq!(&*serde_json::from_slice::<NodeSpec>(&node).unwrap().peer.address, "a");
+        records.lineage().unwrap();
     });
 }

@@ -22,8 +22,7 @@ use rotamax_wire::{
     Timeouts, versions::PROTOCOL,
 };
 
-use self::etcd::FakeEtcd;
-pub use self::{disk::MemoryDisk, runtime::FakeRuntime};
+pub use self::{disk::MemoryDisk, etcd::FakeEtcd, runtime::FakeRuntime};
 use crate::{
     call::{CallError, Served},
     host::{Machine, Shared},
