@@ -26,6 +26,8 @@ const RECORDS: &str = "records";
 const KEYS: &str = "keys";
 /// A full state makes room for a record by removing this many parts of backups.
 const BACKUPS_DROPPED_AT_ONCE: usize = 16;
+/// A store that refuses more replacements than this, while it takes each new file between them, lacks a right.
+const REFUSALS_BY_CHANCE: u32 = 2;
 const ANYONE_MAY_WRITE: u32 = 0o002;
 const STICKY: u32 = 0o1000;
 
@@ -84,13 +86,24 @@ impl State {
     /// Fails unless the store refuses to create a file twice, and lets one be replaced, as a lease must be.
     pub fn check_writes(&self) -> Result<()> {
         self.root.check_conditions()?;
-        let probe = self
-            .records(LEASE_FOLDER)
-            .join(&format!("check-{:x}", RandomState::new().hash_one(())));
-        probe.write(&[])?;
-        let replaced = probe.write(&[]);
-        _ = probe.delete();
-        replaced.map_err(|error| error.at("the state's files must be replaceable, which in Google's store takes storage.objects.delete"))
+        let mut refusals = 0;
+        loop {
+            let name = format!("check-{:x}", RandomState::new().hash_one(()));
+            let probe = self.records(LEASE_FOLDER).join(&name);
+            probe.write(&[])?;
+            let replaced = probe.write(&[]);
+            _ = probe.delete();
+            match replaced {
+                Err(error) if error.kind.blames_input() && refusals == REFUSALS_BY_CHANCE => {
+                    return Err(Error::bad_input(format!(
+                        "the state's files can be made but not replaced, which in Google's store takes \
+                         storage.objects.delete: {error}"
+                    )));
+                }
+                Err(error) if error.kind.blames_input() => refusals += 1,
+                replaced => return replaced,
+            }
+        }
     }
 
     /// Returns whether any node has written a record here.
