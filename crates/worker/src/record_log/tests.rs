@@ -239,6 +239,7 @@ fn a_log_that_goes_back_stops_its_leader_and_can_be_read_beyond_the_gap() {
         let store = Store::new(world);
         let [first, second] = found(&store).await;
         write(&first, 0..5, 10).await.unwrap();
+        world.runtime.sleep(FRESH_TIMES[0]).await;
         assert_eq!(keys(&second).await.len(), 5);
         let copy = store.with(|it| it.objects.clone());
         write(&first, 5..10, 10).await.unwrap();
@@ -249,6 +250,7 @@ fn a_log_that_goes_back_stops_its_leader_and_can_be_read_beyond_the_gap() {
         lead(&second).await.unwrap_err();
         lead(&first).await.unwrap();
         write(&first, [11], 10).await.unwrap();
+        world.runtime.sleep(FRESH_TIMES[0]).await;
         assert_eq!(keys(&second).await, [10, 11]);
     });
 }
