@@ -65,11 +65,12 @@ fn a_done_job_is_rebuilt_from_data_that_is_only_in_memory() {
 }
 
 /// The data is stored while only two nodes are up, so all of it goes with their disks. The other three
-/// have room for the stored bytes of a block or two each, which is not enough for all the blocks.
+/// have room for the stored bytes of a few blocks each, which is not enough for all the blocks.
 /// Unless they `have_disk`, their disks have no room either.
 async fn lose_blocks_beside_full_nodes(have_disk: bool) -> (Cluster, JobId) {
     // Dense rows have no index, so they fill the memory that is set aside for them.
-    let plan = JobPlan { values: Values::Dense, rows: 400, ..long_job() };
+    // With 400 of them, each node had room for half of the blocks, and by chance the three could have all.
+    let plan = JobPlan { values: Values::Dense, rows: 1200, ..long_job() };
     let cluster = start_led_by(0, nodes_for_slices(5, &plan, 1)).await;
     (2..5).for_each(|node| cluster.crash(node));
     sleep(seconds(5)).await;
