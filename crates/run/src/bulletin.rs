@@ -57,6 +57,8 @@ pub(crate) enum Errand {
     },
     /// See that this model is at `--out`, and read the files that the leader has written.
     Witness(Digest),
+    /// See that this model is at `--out`, and read all of it.
+    Inspect(Digest),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use std::{ops::Deref, sync::Arc, thread::sleep, time::Duration};
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_client::{Blocking, Data, NewJob, headline, outcome};
 use rotamax_model::ParentFolder;
-use rotamax_wire::{JobId, JobView, Source};
+use rotamax_wire::{JobId, JobState, JobView, Source};
 
 use crate::{
     Ending, Trained,
@@ -95,9 +95,11 @@ impl Conductor {
                 Err(refusal) => return Ok(Ending::Refused(refusal)),
             },
         };
-        let result = match self.train(cluster, &inputs)? {
-            Ok(job) => Ok(Trained::new(Publisher::new(self, cluster).publish(job.job)?, &job)),
-            Err(verdict) => Err(verdict),
+        let result = match self.train(cluster, &inputs) {
+            Ok(Ok(job)) => Ok(Trained::new(Publisher::new(self, cluster).publish(job.job)?, &job)),
+            Ok(Err(verdict)) => Err(verdict),
+            Err(changed @ Fault::Changed(_)) => Ok(self.find_own_model(cluster)?.ok_or(changed)?),
+            Err(fault) => return Err(fault),
         };
         loop {
             // A model that is in place is not written again for a moment's trouble with the state.
@@ -108,6 +110,15 @@ impl Conductor {
             }
             sleep(PAUSE_AFTER_ERROR);
         }
+    }
+
+    /// A parent may have changed because an earlier leader has put the run's model in its place, and has then been lost.
+    fn find_own_model(&self, cluster: &Blocking) -> Result<Option<Trained>, Fault> {
+        let jobs = cluster.run(cluster.jobs())?;
+        let Some(done) = jobs.iter().find(|it| it.state == JobState::Done) else { return Ok(None) };
+        let job = cluster.run(cluster.job(done.job))?;
+        let Some(model) = job.fingerprint else { return Ok(None) };
+        Ok(Publisher::new(self, cluster).find_in_place(model)?.then(|| Trained::new(model, &job)))
     }
 
     /// Checks the command's paths, and lists the inputs. The inner error is the command's, and not only this machine's.

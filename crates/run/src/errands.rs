@@ -12,7 +12,7 @@ use std::{
 
 use rotamax_base::{ByteSize, Error, Result};
 use rotamax_client::{Blocking, ModelName};
-use rotamax_model::{Courier, SavedBlocks, bytes_moved};
+use rotamax_model::{Courier, Folder, Parts, SavedBlocks, bytes_moved};
 use rotamax_server::RunningNode;
 
 use crate::{
@@ -119,6 +119,10 @@ fn carry_out(
         }
         Errand::Witness(model) => {
             return SavedBlocks::open(out)?.check_small_files(model).map(|()| Done::default());
+        }
+        Errand::Inspect(model) => {
+            Folder::check_whole(out, Parts::All)?;
+            return carry_out(Errand::Witness(model), run, node, is_stopped);
         }
         Errand::Share { round, job, draft, share, most_read_back_bytes } => {
             (round, job, draft, share, most_read_back_bytes)

@@ -9,7 +9,7 @@ use std::{thread::sleep, time::Duration};
 
 use rotamax_base::{Digest, Error, ErrorKind, Result, address::is_address};
 use rotamax_client::{Blocking, ModelName, StoredModel};
-use rotamax_model::{Delivery, DraftOwner, LargeFile, ModelWriter, SharedWriter};
+use rotamax_model::{Delivery, DraftOwner, Folder, LargeFile, ModelWriter, SharedWriter};
 use rotamax_wire::JobId;
 
 use crate::{
@@ -91,6 +91,18 @@ impl<'a> Publisher<'a> {
                 return Err(error.into());
             }
         }
+    }
+
+    /// Returns whether this machine and another find this model at `--out`, and the other can read all of it.
+    pub fn find_in_place(mut self, fingerprint: Digest) -> Result<bool, Fault> {
+        let found = self.at_out(|| Folder::fingerprint_at(self.context.run.order().out()));
+        if found.ok() != Some(fingerprint) {
+            return Ok(false);
+        }
+        // Its size is not known, so the longest wait applies.
+        self.model_bytes = u64::MAX;
+        let helpers = self.await_helpers()?;
+        Ok(self.find_witness(&Errand::Inspect(fingerprint), &Vec::from_iter(&helpers)).is_ok())
     }
 
     fn check_leads(&self) -> Result<()> {
@@ -213,14 +225,14 @@ impl<'a> Publisher<'a> {
         let last_check = Box::new(move || run.check_is_going_on());
         let fingerprint =
             self.at_out(|| writer.commit(&model.losses(), last_check))?.provenance.fingerprint;
-        self.find_witness(fingerprint, &writers).map(|()| fingerprint)
+        self.find_witness(&Errand::Witness(fingerprint), &writers).map(|()| fingerprint)
     }
 
     /// Has one of these find the model at `--out`.
-    fn find_witness(&self, fingerprint: Digest, helpers: &[&Helper]) -> Result<(), Setback> {
+    fn find_witness(&self, errand: &Errand, helpers: &[&Helper]) -> Result<(), Setback> {
         let ask = |helper: &&Helper| {
             let id = random();
-            self.context.hand_out(id, [(helper.process, Errand::Witness(fingerprint))]);
+            self.context.hand_out(id, [(helper.process, errand.clone())]);
             self.await_answers(id, &[helper]).map(drop)
         };
         let mut answers = helpers.iter().take(MOST_WITNESSES).map(ask);

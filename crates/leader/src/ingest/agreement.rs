@@ -46,6 +46,8 @@ pub(super) struct Agreement {
     first_looks: Option<BTreeMap<NodeName, Digest>>,
     /// Whether the files kept changing, so that the nodes have yet to agree on those of one listing.
     pub is_provisional: bool,
+    /// Whether the wanted files are only one machine's word, so that copies which look like them must have their bytes too.
+    pub is_of_a_new_pin: bool,
     /// Whether the nodes look only at the files of one listing.
     is_of_listed_files: bool,
 }
@@ -91,8 +93,9 @@ impl Agreement {
         let found = self.surveys.found().filter(|(_, it)| is_fixed(it) != Some(false));
         let mut found = Vec::from_iter(found.map(|(node, survey)| (node.clone(), survey)));
         let proven = found.iter().filter(|(_, it)| is_fixed(it) == Some(true));
-        if proven.clone().next().is_some() {
-            return Ok(Verdict::ListOn(proven.map(|(node, _)| node.clone()).collect()));
+        let proven = Vec::from_iter(proven.map(|(node, _)| node.clone()));
+        if !proven.is_empty() && !self.is_of_a_new_pin {
+            return Ok(Verdict::ListOn(proven));
         } else if !has_heard_enough {
             return Ok(Verdict::Pending);
         }
@@ -128,7 +131,8 @@ impl Agreement {
             (self.began_at, self.stragglers_due_at, self.hashes_due_at) = (None, None, None);
             return Ok(Verdict::Pending);
         }
-        Ok(Verdict::ListOn(found.into_iter().map(|(node, _)| node).collect()))
+        let found = found.into_iter().map(|(node, _)| node);
+        Ok(Verdict::ListOn(if proven.is_empty() { found.collect() } else { proven }))
     }
 
     /// The first node that sees the files and refuses them, with its reason.

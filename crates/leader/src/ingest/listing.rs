@@ -278,6 +278,7 @@ impl Listing {
         {
             pinned.check_same(&PinnedFiles::of(parts))?;
         }
+        self.agreement.is_of_a_new_pin = pinned.is_some();
         let verdict = match listed {
             Ok(Some(parts)) if self.agreement.is_provisional => {
                 self.only = Some(FileNames::of(parts.iter().map(|part| &*part.name)));
