@@ -11,7 +11,7 @@ with hashes of the options and the renames that the store did not have. These we
 | Question | Choice | Why not otherwise |
 |---|---|---|
 | Which hash of the rows | One of the cells | The hash of the terms changes with `--features-from` and with the recipe. The data's hash covers mapped labels, and with added rows the parent's features. |
-| Epochs and terms | They count only under the same recipe, parent and label map | A model does not say whether they were given or chosen. With those three equal, another fingerprint proves another job. |
+| Epochs and terms | They count only under the same recipe, parent and label map | A model does not say whether they were given or chosen. With those three equal, another fingerprint proves another job. For the live week, the same number of classes does in place of the map. |
 | Which maps count | For a rolled-back week only its own, and for the live one all up to it | A late map of an earlier week must not undo a roll-back, but it should reach the live model. |
 | An earlier release's entry | The rows of each class, from the copy | Closing the week would stop corrected labels. In doubt a rolled-back week stays out, and the live one may be replaced. |
 | No `--week` | Only rolled-back models and added rows count | A warm start on the same rows may be meant to improve the model. |
@@ -38,3 +38,4 @@ The hash made no difference that could be measured. These are the median and the
 | 2 million rows of numbered features | 1.32 (1.26 to 1.44) | 1.39 (1.27 to 1.48) |
 
 **Not done.** A week of added rows cannot be repeated once a later map merges two of its classes. It ends with status 2 in training, and changes nothing.
+Once a later map is recorded, a rolled-back week that differs only in its epochs or terms needs a new name. A skipped label that is merged into a class of that very week looks renamed, so the job skips that class, with a warning. A class that is added under the new name of an excluded branch is answered until the list has that name.

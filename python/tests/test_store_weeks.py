@@ -64,6 +64,8 @@ def test_a_live_week_is_repeated_until_an_earlier_map_is_corrected(shop: Store) 
     assert (repeat["event"], repeat["changed"]) == ("promoted", False)
     shop.rename({"K1": "Pans"}, week="w1")
     assert week(shop, 2)["changed"] and "Pans" in shop.live.labels
+    shop.rename({"K2": "Jugs"}, week="w4")
+    assert week(shop, 2, epochs=6)["changed"]
 
 
 @pytest.mark.parametrize("name", ["w2", None])
@@ -88,6 +90,15 @@ def test_a_week_with_another_weight_or_skipped_label_is_judged(shop: Store) -> N
     assert not week(shop, 2, label_weights={"K1": 2})["changed"]
     assert week(shop, 2, label_weights={"K2": 2})["changed"]
     assert week(shop, 2, warm_start=shop, skip_label="K3")["changed"]
+
+
+def test_the_rows_of_label_names_are_the_same_under_any_terms(shop: Store) -> None:
+    for number, (name, terms) in enumerate([("a b", "plain"), ("a b", "fine"), ("a c", "fine")]):
+        Path("names.csv").write_text(f"label,name\nK0,{name}\n")
+        model = train(2, label_names="names.csv", terms=terms, ngrams=1 + (number == 1))
+        Store(f"store-{number}").promote(model, TEST, first=True)
+    rows = [Store(f"store-{it}").history()[0]["request"]["rows"] for it in range(3)]
+    assert rows[0] == rows[1] != rows[2]
 
 
 def test_a_week_with_mended_groups_is_judged(shop: Store) -> None:

@@ -142,6 +142,12 @@ impl EarlierMaps {
                 let new = Vec::from_iter(
                     names.into_iter().skip(1).filter(|it| !options.skip_labels.contains(it)),
                 );
+                if let Some(name) = new.last() {
+                    tracing::warn!(
+                        "the rows of `{name}` are left out too, as the store has given a skipped label that name; if it \
+                         is a class, take the former name out of --skip-label"
+                    );
+                }
                 options.skip_labels.extend(new);
                 options.mark_classes.extend(merged_into);
             }

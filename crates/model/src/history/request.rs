@@ -24,6 +24,10 @@ pub struct JobRequest {
     pub terms: Digest,
     /// A hash of the training options, but for the epochs, which a job may have chosen too.
     pub training: Digest,
+    /// Those epochs.
+    pub epochs: Option<u32>,
+    /// The number of its classes, on which its choices depend.
+    pub classes: u32,
     /// The recipe that it was trained by.
     pub recipe: u32,
     /// The model that it has started from.
@@ -82,6 +86,8 @@ impl JobRequest {
             reading: hash(&reading),
             terms: hash(&(features, read.term_rule(), &read.joined_texts)),
             training: hash(&(training, config.parent.is_some())),
+            epochs: config.epochs,
+            classes: header.stats().shape.classes,
             recipe: config.recipe,
             parent: config.parent,
             adds_rows: config.adds_rows(),
@@ -118,6 +124,12 @@ impl JobRequest {
             && self.reads_as(other, store)
             && self.training == other.training
             && weights(self) == weights(other)
+    }
+
+    /// Whether two jobs differ in terms or epochs that they would hardly have chosen differently.
+    pub(crate) fn seems_told_otherwise(&self, other: &Self) -> bool {
+        (self.recipe, self.parent, self.classes) == (other.recipe, other.parent, other.classes)
+            && (self.terms, self.epochs) != (other.terms, other.epochs)
     }
 
     /// Whether two jobs have renamed the same labels, besides those that the `store` renames now.

@@ -141,6 +141,7 @@ impl ModelStore {
             None => {}
         }
         let (way_back, added_to) = (history.way_back(), added_to(request, history));
+        let mut may_replace_live = false;
         for (entry, kept) in promotions() {
             let (is_parent, is_of_week) =
                 (request.parent == Some(kept.fingerprint), kept.week.as_deref() == week);
@@ -170,9 +171,13 @@ impl ModelStore {
             let is_asked_again = may_repeat
                 && has_its_rows
                 && has_own_map
-                && earlier.request.is_none_or(|it| {
-                    has_options_of(&it) && it.has_renames_of(request, offer.label_map)
+                && earlier.request.as_ref().is_none_or(|it| {
+                    has_options_of(it) && it.has_renames_of(request, offer.label_map)
                 });
+            may_replace_live |= is_asked_again && kept.id == live.id;
+            // The models of the week that the live one has replaced do not stop what may replace that.
+            let is_asked_again = is_asked_again
+                && (kept.id == live.id || !may_replace_live || !way_back.contains(&entry));
             if is_asked_again && kept.id != live.id {
                 return Ok(Novelty::Spent(format!(
                     "it has the rows and the options of an earlier job, whose {}, or give this one a --week of its own",
@@ -182,6 +187,7 @@ impl ModelStore {
             // In doubt the live model may be replaced, and so it may once an earlier week's map has been corrected.
             if is_asked_again
                 && (earlier.rows == SameRows::Yes || adds_to_it)
+                && !earlier.request.is_some_and(|it| it.seems_told_otherwise(request))
                 && (week.is_none() || then.joined_map(week)? == future.joined_map(week)?)
             {
                 return Ok(Novelty::Live(entry));

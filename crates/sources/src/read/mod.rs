@@ -453,8 +453,7 @@ impl<'a> PieceReader<'a> {
                         row.tidy().map_err(ReadError::BadRow)?;
                     }
                     if let Some(sum) = &mut self.hash_of_rows {
-                        let has_cells = !self.decoder.has_label_names();
-                        *sum = sum.wrapping_add(row.hash_as_read(label, has_cells));
+                        *sum = sum.wrapping_add(row.hash_as_read(label));
                     }
                     if is_wanted {
                         return Ok(true);
@@ -465,10 +464,16 @@ impl<'a> PieceReader<'a> {
                 Err(ReadError::BadRow(error))
                     if error.kind != ErrorKind::NoCapacity
                         && (row.is_label_read || !row.label.is_empty())
-                        && !self.complete(row) => {}
+                        && self.leaves_out(row) => {}
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Whether a row that could not be read to its end was not wanted anyway.
+    fn leaves_out(&mut self, row: &mut RawRow) -> bool {
+        respell_label(&mut row.label, self.uncomposed_text);
+        !self.complete(row) || self.filter.splits_off(row)
     }
 
     /// Gives a row its group and its final label. Returns false if that label is skipped.

@@ -257,11 +257,11 @@ impl RawRow {
         xxh3_64_with_seed(cast_slice(&self.values), xxh3_64_with_seed(cast_slice(&self.keys), seed))
     }
 
-    /// A hash of the row under the label that has this hash. If it `has_cells`, they count in place of its terms.
+    /// A hash of the row under the label that has this hash. Its cells count in place of its terms.
     /// Stores of models keep sums of these, so it must not change.
     #[inline]
-    pub(crate) fn hash_as_read(&self, label: u64, has_cells: bool) -> u64 {
-        let content = match self.text.as_ref().filter(|_| has_cells) {
+    pub(crate) fn hash_as_read(&self, label: u64) -> u64 {
+        let content = match &self.text {
             Some(terms) => self.vectors.hash_with(terms.cells_hash),
             None => self.features_hash(0),
         };
