@@ -113,7 +113,8 @@ impl RecordStore for Store {
 }
 
 async fn lead(log: &RecordLog) -> Result<()> {
-    let lease = log.grant(3).await.ok();
+    // The tests' random numbers are too small to tell leases apart, so their times differ.
+    let lease = log.grant(log.objects.runtime.random()).await.ok();
     let then = vec![Operation::Put { key: LEADER_KEY.to_owned(), value: Vec::new(), lease }];
     log.transact(Transaction { when: Vec::new(), then }).await.map(drop)
 }
