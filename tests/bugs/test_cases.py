@@ -12,12 +12,17 @@ from known_issues.clusters import PROGRAM, ROOT
 HERE = Path(__file__).parent
 LIMIT_SECONDS = 900
 # What a script's exit status means. `beds/bed.py` sets it.
-RIGHT, BUG = 0, 1
+RIGHT, BUG, NO_CASE = 0, 1, 2
+
+
+def may_not_show(script: Path) -> bool:
+    """Whether its bug is open, and depends on timing or on measured memory."""
+    return script.stem in open_bugs() and "\n# May not show: " in script.read_text()
 
 
 def case(script: Path) -> object:
     name = script.stem
-    marks = [known_issue(name)] if name in open_bugs() else []
+    marks = [known_issue(name, strict=not may_not_show(script))] if name in open_bugs() else []
     return pytest.param(script, id=name, marks=marks)
 
 
@@ -40,6 +45,8 @@ def test_case(script: Path) -> None:
         text=True,
         errors="replace",
     )
+    if done.returncode == NO_CASE and may_not_show(script):
+        pytest.skip(done.stdout)
     # Python also exits with 1 if the script cannot be imported, but then nothing is printed.
     symptom(done.returncode == BUG and bool(done.stdout.strip()), done.stdout)
     assert done.returncode == RIGHT, done.stdout + done.stderr

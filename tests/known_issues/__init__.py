@@ -31,9 +31,9 @@ def bugs_in(text: str) -> set[str]:
     return set(re.findall(r"^\| `([a-z0-9-]+)` \|", text, re.MULTILINE))
 
 
-def known_issue(name: str) -> pytest.MarkDecorator:
+def known_issue(name: str, *, strict: bool = True) -> pytest.MarkDecorator:
     """Marks a test, or one `pytest.param` of a table, as showing the bug of this name."""
-    return pytest.mark.xfail(reason=name, raises=BugShown, strict=True)
+    return pytest.mark.xfail(reason=name, raises=BugShown, strict=strict)
 
 
 def symptom(is_there: bool, what_was_seen: str):
