@@ -69,3 +69,14 @@ and a run whose records were emptied could at worst train its one job again, to 
 
 The plan was for the leader to limit the cluster's reads. A window in each reader, which halves when answers begin a second late, does that
 without a message, and also serves `train`. It cannot go below two requests for each process.
+
+## A rehearsal
+
+Two hundred processes on one busy machine trained three small epochs from a mock bucket that serves 1,000 requests a second. Each row is one run.
+
+| | Seconds | Terms | Requests | Of those, for data |
+|---|---|---|---|---|
+| Calm | 21 | 1 | 2,881 | 512 |
+| The leader and a third of the others stopped after the first epoch | 46 | 2, the second after 6.5 s | 3,216 | 512 |
+
+In the calm run, a node cost about nine requests: three listings and one read of the log, one write and two reads of keys, and two reads of the run's pins.
