@@ -45,7 +45,7 @@ def test_case(script: Path) -> None:
         text=True,
         errors="replace",
     )
-    if done.returncode == NO_CASE and may_not_show(script):
+    if done.returncode == NO_CASE and may_not_show(script) and "ImportError" not in done.stdout:
         pytest.skip(done.stdout)
     # Python also exits with 1 if the script cannot be imported, but then nothing is printed.
     symptom(done.returncode == BUG and bool(done.stdout.strip()), done.stdout)

@@ -2,11 +2,12 @@
 common."""
 
 import re
+import subprocess
 import time
 
 import numpy as np
 
-from bed import Cluster, ask, no_case
+from bed import ROTAMAX, Call, Cluster, ask, attempt, no_case, on_exit, until
 
 REFUSED = 3
 ENDED = ("done", "failed", "cancelled")
@@ -88,3 +89,39 @@ def made_up_words(count, letters, seed=1):
     """Made-up words of this many letters each."""
     codes = np.random.default_rng(seed).integers(97, 123, (count, letters), dtype=np.uint8)
     return [word.tobytes().decode() for word in codes]
+
+
+def is_refused(job):
+    """Whether the job was refused for lack of capacity, without having been admitted first."""
+    return (
+        job["state"] == "failed" and not job["admitted"] and job["error"]["kind"] == "no_capacity"
+    )
+
+
+def start(*words, seconds=120):
+    """Starts `submit` in the background. Returns the number of the job as soon as it exists.
+
+    A submission may be refused before any job is made. It then returns a status that says so.
+    """
+
+    def numbers():
+        call = attempt("jobs", "--json", timeout=30)
+        return {job["job"] for job in call.json["jobs"]} if call.status == 0 else set()
+
+    before = numbers()
+    client = subprocess.Popen(
+        [ROTAMAX, "submit", *map(str, words)],
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+    on_exit(client.kill)
+    until(lambda: numbers() - before or client.poll() is not None, seconds)
+    if new := numbers() - before:
+        return max(new)
+    client.kill()
+    call = Call(client.wait(), "", client.stderr.read())
+    if call.status != REFUSED:
+        no_case(f"`submit` made no job: {call.said}")
+    error = {"kind": "no_capacity", "message": " ".join(call.err.split())}
+    return {"job": None, "state": "failed", "admitted": False, "committed_epoch": 0, "error": error}
