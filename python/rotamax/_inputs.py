@@ -139,6 +139,8 @@ def training_data(
     describes the model that a warm start begins from, whose columns are the default.
     """
     options = {key: value for key, value in options.items() if value is not None}
+    if isinstance(options.get("skip_label"), Iterator):
+        options["skip_label"] = list(options["skip_label"])
     check_same_order(data, y=y, sample_weight=sample_weight)
     table, y = as_table(data), with_periods_spelt(y)
     names_columns = any(key in options for key in FEATURE_KEYS)
@@ -375,7 +377,6 @@ def compared_files(
         with test_files(data, y, new, by=by) as files:
             yield files, []
         return
-    old_by = by if old.columns else split
     has_names = any(model.columns or model.features.names for model in (old, new))
     table = as_table(data)
     is_table = table is not None or (y is not None and bool(new.columns))
@@ -384,10 +385,10 @@ def compared_files(
         is_table = not old.features.indices or len(old.features.indices()) <= len(table.columns)
     with test_files(data, y, new, by=by) as files:
         if old_data is not None:
-            with test_files(old_data, y, old, by=old_by) as old_files:
+            with test_files(old_data, y, old, by=split) as old_files:
                 yield files, old_files
         elif is_table and (has_names or _numbers.differ_on(table, old.features, new.features)):
-            with test_files(data, y, old, labelled_for=new, by=old_by) as old_files:
+            with test_files(data, y, old, labelled_for=new, by=split) as old_files:
                 yield files, old_files
         else:
             yield files, []

@@ -162,6 +162,11 @@ def test_a_missing_label_in_y_is_skipped_as_one_in_a_column_is(model: Model) -> 
         model.evaluate(X, y)
 
 
+def test_skipped_labels_may_come_from_an_iterator() -> None:
+    model = rotamax.train(ROWS[["text"]], ROWS["label"], skip_label=iter(["old"]), **QUICK)
+    assert set(model.labels) == {"new", "used", "broken"}
+
+
 def test_a_contribution_is_the_change_of_the_log_odds_between_two_classes() -> None:
     rng = np.random.default_rng(0)
     X = (rng.random((2000, 3)) < 0.3).astype(float)

@@ -106,7 +106,8 @@ def test_a_row_that_one_model_cannot_read_is_wrong_for_it(tmp_path: Path, unread
     assert result["top1"]["old"]["value"] == old.evaluate(path)["top1"]
     assert result["top1"]["new"]["value"] <= 1 - count / 1000
     assert {"top1", "segments"} <= set(result["worse"])
-    assert old.compare(new, test, by="shop")["test"]["segments"] == result["segments"]
+    test.drop(columns="shop").to_csv(own := tmp_path / "own.csv", index=False)
+    assert old.compare(new, path, by="shop", old_data=own)["test"]["top1"] == result["top1"]
     assert report["unlabelled"]["changed"]["value"] >= count / 1000
 
 

@@ -85,11 +85,7 @@ impl Pairing {
         let catalogues = [old.catalogue(), new.catalogue()];
         let old_rows = match old_data {
             [] => rows(old, &parts).with_id_columns(by.to_vec()).numbered_for(new.catalogue())?,
-            _ => {
-                // A row that only the old model can read needs its segments too.
-                let by = if catalogues[0].options().expects_header() { by } else { &[] };
-                rows(old, &list_parts_with(old_data, &search)?).with_id_columns(by.to_vec())
-            }
+            _ => rows(old, &list_parts_with(old_data, &search)?),
         };
         let new_rows = rows(new, &parts).with_id_columns(by.to_vec());
         let mut answers =
