@@ -10,4 +10,4 @@
 
 **The test.** `only_a_file_that_has_come_since_the_pin_is_left_out`, and the case of this name in `tests/bugs`.
 
-**The cost.** Nine more listings of a folder, side by side. A folder of old files that is moved in before the first job counts as having been there.
+**The cost.** Nine more listings of a folder, side by side.

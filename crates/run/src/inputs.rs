@@ -1,6 +1,9 @@
 //! The version of a run's inputs: its files, and the model that it starts from.
 
 use std::{
+    collections::BTreeSet,
+    fs::Metadata,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -64,11 +67,19 @@ impl Inputs {
         let changed_at = |part: &Part| {
             Duration::from_nanos(part.version.map_or(0, |it| it.changed_at().max(0) as u64))
         };
-        Ok(View::of(
-            self.listed_at,
-            local.map(|it| (&*it.name, is_pinned(it), changed_at(it))),
-            matches,
-        ))
+        let known = BTreeSet::from_iter(
+            parts.iter().filter(|it| is_pinned(it)).flat_map(|it| Path::new(&it.name).ancestors()),
+        );
+        let is_recent = |path: &Path| {
+            let changed_at =
+                |it: Metadata| Duration::new(it.ctime().max(0) as u64, it.ctime_nsec() as u32);
+            path.symlink_metadata().is_ok_and(|it| changed_at(it) > self.listed_at)
+        };
+        let may_be_new = |name: &str| {
+            Path::new(name).ancestors().take_while(|it| !known.contains(it)).any(is_recent)
+        };
+        let changes = local.map(|it| (&*it.name, is_pinned(it), changed_at(it)));
+        Ok(View::of(self.listed_at, changes, matches, may_be_new))
     }
 }
 

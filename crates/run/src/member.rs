@@ -17,7 +17,7 @@ use crate::{
     bulletin::{Bulletin, Post, random},
     conductor::Conductor,
     context::Context,
-    decisions::{Absence, Fate, Looks, Presence, Standing, Trouble},
+    decisions::{Absence, Fate, Looks, Presence, Solitude, Standing, Trouble},
     errands::Errands,
     watchdog::Watchdog,
 };
@@ -25,7 +25,6 @@ use crate::{
 const TICK: Duration = Duration::from_millis(25);
 /// The leader stays this long at most for the others to hear of the end. They would elect another if it went first.
 const FAREWELL: Duration = Duration::from_secs(3);
-const LONGEST_SOLITUDE: Duration = Duration::from_secs(15 * 60);
 const LAST_WAIT: Duration = Duration::from_secs(8);
 
 /// What one look at the state has shown.
@@ -76,11 +75,11 @@ pub fn take_part(
         looking: None,
         conducting: None,
     };
-    let mut may_be_astray = state_is_in_doubt;
+    let mut solitude = Solitude::new(state_is_in_doubt);
     loop {
-        may_be_astray &=
-            post.listeners() < 2 && (post.listeners() == 1 || !node.bulletins().is_in_session());
-        if may_be_astray && member.context.now() > LONGEST_SOLITUDE {
+        let has_company = post.listeners() > 1
+            || (post.listeners() == 0 && node.bulletins().is_in_session() && !node.is_leading());
+        if solitude.is_too_long(member.context.now(), has_company) {
             let problem =
                 "no other machine has come in 15 minutes, so its volume may not be mounted here";
             return Err(Error::unavailable(problem).at(run.state().location()));

@@ -14,6 +14,8 @@ const LONGEST_ABSENCE: Duration = Duration::from_secs(12);
 /// A machine leaves the run once it has lacked the state's volume for this long.
 const LONGEST_WAIT_FOR_A_VOLUME: Duration = Duration::from_secs(10 * 60);
 
+const LONGEST_SOLITUDE: Duration = Duration::from_secs(15 * 60);
+
 /// Returns how long a machine that has found a new state waits before it checks and pins that itself. The checks take
 /// dozens of requests. Each further 0.3 s has e times as many machines, so only a few begin before the first has finished.
 pub fn wait_to_begin(nodes: u32, random: u64) -> Duration {
@@ -114,6 +116,24 @@ impl Absence {
     }
 }
 
+/// Watches a process whose state may be on its own disk, under a mount point.
+pub struct Solitude {
+    may_be_astray: bool,
+}
+
+impl Solitude {
+    /// The state is in doubt if it was made under an empty folder.
+    pub fn new(state_is_in_doubt: bool) -> Self {
+        Self { may_be_astray: state_is_in_doubt }
+    }
+
+    /// Returns whether to exit. One meeting with another process shows that the state is shared.
+    pub fn is_too_long(&mut self, since_start: Duration, has_company: bool) -> bool {
+        self.may_be_astray &= !has_company;
+        self.may_be_astray && since_start > LONGEST_SOLITUDE
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::{super::seconds, *};
@@ -140,6 +160,14 @@ mod tests {
             let counts = requests(nodes, Standing::Alone);
             assert!(counts[0] > 0 && counts.iter().all(|&it| it <= 200), "{nodes}: {counts:?}");
         }
+    }
+
+    #[test]
+    fn a_machine_that_may_have_a_state_of_its_own_does_not_wait_for_ever() {
+        let (mut astray, mut met) = (Solitude::new(true), Solitude::new(true));
+        assert_eq!([900, 901].map(|it| astray.is_too_long(seconds(it), false)), [false, true]);
+        assert!(!met.is_too_long(seconds(5), true) && !met.is_too_long(seconds(9000), false));
+        assert!(!Solitude::new(false).is_too_long(seconds(9000), false));
     }
 
     #[test]

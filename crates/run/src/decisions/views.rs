@@ -17,6 +17,8 @@ pub enum View {
     Other,
     /// It has this file too, which the leader should have seen.
     Overlooked(String),
+    /// The same, unless the file's folder has been moved in, or all the files have been touched.
+    MaybeOverlooked(String),
 }
 
 /// What is to become of a pin.
@@ -32,30 +34,42 @@ pub enum PinsFate {
 
 impl View {
     /// `changes` gives, for each listed file, its name, whether it is pinned, and when it was last changed. `matches` says whether
-    /// those that are pinned are all of them, and if so, whether they look the same.
+    /// those that are pinned are all of them, and if so, whether they look the same. `may_be_new` says whether a file, or
+    /// a folder above it that has no pinned file, has changed since the pin.
     pub fn of<'a>(
         pinned_at: Duration,
         changes: impl Iterator<Item = (&'a str, bool, Duration)> + Clone,
         matches: Option<bool>,
+        may_be_new: impl Fn(&str) -> bool,
     ) -> Self {
         // The times of a copy that was made later say nothing of what was there.
         let is_later_copy = changes.clone().filter(|it| it.1).all(|it| it.2 > pinned_at);
-        let mut others = changes.filter(|it| !it.1 && (is_later_copy || it.2 <= pinned_at));
-        match (matches, others.next()) {
+        let others = changes.filter(|it| !it.1 && (is_later_copy || it.2 <= pinned_at));
+        match (matches, others.map(|it| (may_be_new(it.0), it.0)).min()) {
             (Some(false), _) => Self::Other,
             (None, _) => Self::Fewer,
-            (Some(true), Some(file)) => Self::Overlooked(file.0.to_owned()),
+            (Some(true), Some((false, file))) => Self::Overlooked(file.to_owned()),
+            (Some(true), Some((true, file))) => Self::MaybeOverlooked(file.to_owned()),
             (Some(true), None) => Self::Same,
         }
     }
 }
 
-/// Judges a pin by the views of some machines, each with its name. One that cannot list the files has no say.
+/// Judges a pin by the views of some machines, each with its name. The first is the leader's. One that cannot list the files has no say.
 pub fn weigh_views(views: &[(String, Result<View>)]) -> PinsFate {
     let count = |view: View| views.iter().filter(|it| it.1.as_ref() == Ok(&view)).count();
+    // A pin is made again only if machines differ now. If the leader has more files too, they may have come since.
+    let has_more =
+        matches!(views.first(), Some((_, Ok(View::Overlooked(_) | View::MaybeOverlooked(_)))));
     for (node, view) in views {
         match view {
-            Ok(View::Overlooked(file)) => {
+            Ok(View::MaybeOverlooked(_)) if has_more => {}
+            Ok(View::Overlooked(file)) if has_more => {
+                return PinsFate::Disputed(PinnedFiles::changed(format!(
+                    "{file} is not among its files, and is not new"
+                )));
+            }
+            Ok(View::Overlooked(file) | View::MaybeOverlooked(file)) => {
                 return PinsFate::Incomplete(Error::bad_input(format!(
                     "the machines' copies of the data differ: {node} sees {file}, and the one that listed them did not"
                 )));
@@ -68,7 +82,7 @@ pub fn weigh_views(views: &[(String, Result<View>)]) -> PinsFate {
             _ => {}
         }
     }
-    match count(View::Fewer) > count(View::Same) {
+    match 2 * count(View::Fewer) > views.iter().filter(|it| it.1.is_ok()).count() {
         true => PinsFate::Disputed(PinnedFiles::changed("most machines lack some of its files")),
         false => PinsFate::Stands,
     }
@@ -82,7 +96,7 @@ mod tests {
     fn only_a_file_that_has_come_since_the_pin_is_left_out() {
         let view = |pinned, other| {
             let files = [("europe", true, seconds(pinned)), ("asia", false, seconds(other))];
-            View::of(seconds(100), files.into_iter(), Some(true))
+            View::of(seconds(100), files.into_iter(), Some(true), |_| false)
         };
         assert_eq!(view(50, 101), View::Same);
         assert_eq!([view(50, 99), view(110, 120)], [0; 2].map(|_| View::Overlooked("asia".into())));
@@ -94,6 +108,10 @@ mod tests {
             weigh_views(&Vec::from_iter(views.iter().map(|it| ("n".to_owned(), Ok(it.clone())))))
         };
         assert_eq!(fate(&[View::Fewer, View::Same]), PinsFate::Stands);
+        let (old, moved) = (View::Overlooked("a".into()), View::MaybeOverlooked("a".into()));
+        assert_eq!(fate(&[moved.clone(), moved.clone()]), PinsFate::Stands);
+        assert!(matches!(fate(&[View::Same, moved]), PinsFate::Incomplete(_)));
+        assert!(matches!(fate(&[old.clone(), old]), PinsFate::Disputed(_)));
         assert!(matches!(fate(&[View::Fewer, View::Fewer, View::Same]), PinsFate::Disputed(_)));
         assert!(matches!(fate(&[View::Same, View::Other]), PinsFate::Disputed(_)));
         assert!(matches!(
