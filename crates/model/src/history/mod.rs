@@ -167,8 +167,7 @@ impl ModelStore {
         self.root.check_conditions()?;
         self.log.append(entry.number, entry).map_err(|error| {
             // The store has just taken a write, so a refusal is its fault, and not the command's.
-            let kind =
-                if error.kind == ErrorKind::BadInput { ErrorKind::Unavailable } else { error.kind };
+            let kind = if error.kind.blames_input() { ErrorKind::Unavailable } else { error.kind };
             Error::new(kind, error.message)
                 .at("the change may or may not be recorded, so repeat the command")
         })
