@@ -125,12 +125,14 @@ impl Conductor {
     fn survey(&self, cluster: &Blocking) -> Result<Result<Inputs>, Fault> {
         let (began, errand, mut asked) = (self.now(), random(), Vec::<u64>::new());
         loop {
-            let error =
-                match self.watchdog.watch(LONGEST_SURVEY, || Inputs::survey(self.run.order())) {
-                    Ok(inputs) => return Ok(Ok(inputs)),
-                    Err(error) if !error.kind.blames_input() => return Err(Fault::Own(error)),
-                    Err(error) => error,
-                };
+            let error = match self
+                .watchdog
+                .watch(LONGEST_SURVEY, || Inputs::survey(self.run.order(), &self.post.0))
+            {
+                Ok(inputs) => return Ok(Ok(inputs)),
+                Err(error) if !error.kind.blames_input() => return Err(Fault::Own(error)),
+                Err(error) => error,
+            };
             tracing::warn!("{error}");
             let others = self.other_machines(cluster)?.into_iter().map(|it| it.incarnation);
             let new = Vec::from_iter(others.filter(|it| !asked.contains(it)));

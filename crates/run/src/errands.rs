@@ -112,7 +112,7 @@ fn carry_out(
 ) -> Result<Done> {
     let out = run.order().out();
     let (round, job, draft, share, most_read_back_bytes) = match errand {
-        Errand::Survey => return Inputs::survey(run.order()).map(|_| Done::default()),
+        Errand::Survey => return Inputs::survey(run.order(), node).map(|_| Done::default()),
         Errand::View => {
             let inputs = run.inputs()?.ok_or_else(|| Error::not_found("no files are pinned"))?;
             return Ok(Done { view: Some(inputs.view(run.order())?), ..Done::default() });

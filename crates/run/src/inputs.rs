@@ -10,6 +10,7 @@ use std::{
 
 use rotamax_base::{Digest, Error, ErrorKind, Result, address::is_address};
 use rotamax_model::{ModelWriter, SavedBlocks};
+use rotamax_server::RunningNode;
 use rotamax_sources::{Part, Survey, any_file, list_training_parts, note_if_unmounted};
 use rotamax_wire::PinnedFiles;
 use serde::{Deserialize, Serialize};
@@ -41,7 +42,7 @@ impl Parent {
 
 impl Inputs {
     /// Makes sure that this machine reaches every place of the order, and describes the inputs as they are now.
-    pub fn survey(order: &Order) -> Result<Self> {
+    pub fn survey(order: &Order, node: &RunningNode) -> Result<Self> {
         order.check_local_paths()?;
         ModelWriter::check_destination(order.out())?;
         let parent = |path: &String| {
@@ -50,7 +51,11 @@ impl Inputs {
         };
         let parent = order.warm_start.as_ref().map(parent).transpose()?;
         let listed_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Ok(Self { files: list_files(order)?, parent, listed_at })
+        let parts = list_files(order)?;
+        // A link may lead out of the data, where the nodes do not follow it.
+        let mut local = parts.iter().filter(|it| !is_address(Path::new(&it.name)));
+        local.try_for_each(|it| node.check_readable(&it.name))?;
+        Ok(Self { files: PinnedFiles::of(&parts), parent, listed_at })
     }
 
     /// Lists the files again, with the tables at their pinned versions, and compares.
@@ -83,9 +88,9 @@ impl Inputs {
     }
 }
 
-pub(crate) fn list_files(order: &Order) -> Result<PinnedFiles> {
+pub(crate) fn list_files(order: &Order) -> Result<Vec<Part>> {
     let parts = list_training_parts(&order.data, &order.job.options);
-    Ok(PinnedFiles::of(&parts.map_err(|it| doubting_mounts(it, &order.data))?))
+    parts.map_err(|it| doubting_mounts(it, &order.data))
 }
 
 /// Blames the volume for an error about these paths, if that may not be mounted.

@@ -243,7 +243,10 @@ impl PinnedRun {
                 "the model of --warm-start has changed since its run began".into(),
             ));
         }
-        pinned.files.check_same(&list_files(order)?).map_err(|it| refusal(it.message))?;
+        pinned
+            .files
+            .check_same(&rotamax_wire::PinnedFiles::of(&list_files(order)?))
+            .map_err(|it| refusal(it.message))?;
         let check_model = || match Folder::fingerprint_at(order.out())? {
             found if found == fingerprint => Folder::check_whole(order.out(), Parts::All),
             other => Err(Error::bad_input(format!("{} is now model {}", order.out, other.short()))),

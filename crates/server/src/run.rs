@@ -64,6 +64,7 @@ pub struct RunningNode {
     spec: NodeSpec,
     link_rate: Option<BitRate>,
     network: Arc<dyn Network>,
+    machine: Arc<dyn rotamax_worker::Machine>,
 }
 
 impl RunningNode {
@@ -85,6 +86,11 @@ impl RunningNode {
     /// Does that, and ends its term if it leads.
     pub fn give_way(&self, why: &rotamax_base::Error) {
         self.node.abstain(Some(why));
+    }
+
+    /// Fails unless a job may have the node read this file.
+    pub fn check_readable(&self, name: &str) -> Result<()> {
+        self.machine.readable(name).map(drop)
     }
 
     /// Returns where the node is reached.
@@ -244,12 +250,18 @@ async fn serve(
     check_format(&objects_path)?;
     let objects = Arc::new(Folder::open(&objects_path)?);
     let host = real_host(&settings, link, objects.clone())?;
-    let network = host.network.clone();
+    let (network, machine) = (host.network.clone(), host.machine.clone());
     let spec = settings.spec(&host, &objects)?;
     let node = Node::start(spec.clone(), settings.timeouts, host).await?;
     tracing::info!("{} is listening as {}", settings.name, settings.advertise);
     notice::drain_on_sigterm(node.clone(), drained_status)?;
-    started(RunningNode { node: node.clone(), spec, link_rate: settings.link_rate, network });
+    started(RunningNode {
+        node: node.clone(),
+        spec,
+        link_rate: settings.link_rate,
+        network,
+        machine,
+    });
     tokio::spawn(process::trim_heap());
     let state_bytes = match &settings.records {
         RecordsHome::Store { state, .. } if state.location().local_path().is_none() => {
