@@ -86,3 +86,20 @@ impl Runtime for TokioRuntime {
         getrandom::u64().expect("the system has a source of randomness")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn work_that_runs_aside_does_not_hold_up_its_caller() {
+        let tokio = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let ((go, awaited), (done, result)) = (mpsc::channel(), mpsc::channel());
+        let work = move || done.send(awaited.recv_timeout(Duration::from_secs(60))).unwrap();
+        TokioRuntime::on(tokio.handle().clone()).run_aside(Box::new(work));
+        go.send(()).unwrap();
+        assert_eq!(result.recv(), Ok(Ok(())));
+    }
+}
