@@ -12,6 +12,7 @@ and the advised `--data-of` failed, because every copy was gone.
 Turning a stand-in back into stored rows lost without a trial. `Schedule::index` has clamped, scaled, whitened and rounded the values, dropped the groups, and
 whitened the vectors, and the layout of a vector's rows changed between 0.11.0 and 0.12.0. A job on such rows would give a model that no files give.
 
-**The test.** `no_migration_begins_while_a_job_trains_on_rows_from_a_memory`. The tester's script expects the job to go on under the new release, so the fix takes away its set-up.
+**The test.** `no_record_is_migrated_while_a_job_trains_on_rows_from_a_memory`, and a unit test beside the check. The tester's script expects the job to go on under the new release,
+so the fix takes away its set-up. A second tester's script saw the refusal on real programs, and 0.11.0 go on afterwards. It needs that release's program, so it is not in the project.
 
 **The cost.** One such job holds up the upgrade of its whole cluster, until it ends or is cancelled. The check runs with a migration, so a release that changes the recipe must raise the records' version too.

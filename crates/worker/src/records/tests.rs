@@ -612,6 +612,22 @@ fn a_member_that_is_down_does_not_hold_up_a_migration() {
 }
 
 #[test]
+fn no_record_is_migrated_while_a_job_trains_on_rows_from_a_memory() {
+    World::run(async |world| {
+        let mut replicator = write_version_3(world).await;
+        let progress = br#"{"stand_ins":{"release":"0.11.0","blocks":{}}}"#.to_vec();
+        let key = Key::Job(1, rotamax_wire::record::JobKey::Progress);
+        let changes = replicator.begin(vec![(key, Some(progress))]);
+        let then =
+            changes.into_iter().map(|(key, value)| put(key, value.unwrap().to_vec())).collect();
+        world.etcd.transact(Transaction { when: Vec::new(), then }).await.unwrap();
+        let (result, version) = migrate(world, &replica(world, "a")).await;
+        assert!(result.unwrap_err().message.contains("job 1 trains on rows"));
+        assert_eq!(version, 3);
+    });
+}
+
+#[test]
 fn no_record_is_migrated_while_a_member_runs_another_release() {
     World::run(async |world| {
         write_version_3(world).await;
