@@ -128,6 +128,12 @@ fn add_later_versions(versions: &mut BTreeMap<String, u64>, files: &[(Part, Orig
     }
 }
 
+/// Tells the steps whether credentials play any part in reading the job's files.
+fn note_places(cx: &mut Context) {
+    let has_bucket = cx.submission.source.paths().iter().any(|it| is_in_bucket(it));
+    cx.steps.faults.reads_only_folders = !has_bucket;
+}
+
 impl Listing {
     /// A listing that later leaders can repeat even if machines have left with their files.
     pub fn with_receipts() -> Self {
@@ -172,6 +178,7 @@ impl Listing {
         cx: &mut Context,
         is_admitted: bool,
     ) -> Result<Option<Vec<(Part, Origin)>>> {
+        note_places(cx);
         if !self.may_hold(cx, self.files) {
             return Ok(None);
         }
@@ -333,6 +340,7 @@ impl Listing {
 
     /// Asks each node that is up which parts it has. Returns whether they have all answered.
     pub fn ask_every_node(&mut self, cx: &mut Context, is_admitted: bool) -> Result<bool> {
+        note_places(cx);
         let (step, mut all_answered) = (self.step(cx, is_admitted), true);
         for node in cx.cluster.members.hash_ring().to_vec() {
             let slot = self.local.entry(node.clone()).or_default();

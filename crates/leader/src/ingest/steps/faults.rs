@@ -38,6 +38,8 @@ pub(crate) struct Faults {
     is_admitted: bool,
     /// Whether it is a scoring job that has begun. Like an admitted job, it waits for new credentials.
     pub is_scoring: bool,
+    /// Whether none of its files are in a bucket. A lapse is then a volume's, and the listing decides whether to wait.
+    pub reads_only_folders: bool,
     is_on_trial: bool,
     /// For a job on trial, its refusal in case a step has too little memory on every member.
     refusal_on_trial: Option<Error>,
@@ -61,6 +63,7 @@ impl Faults {
         Self {
             is_admitted,
             is_scoring: false,
+            reads_only_folders: false,
             is_on_trial: false,
             refusal_on_trial: None,
             least_memory_bytes: 1 << 20,
@@ -154,7 +157,10 @@ impl Faults {
     /// must fail.
     pub fn record(&mut self, cluster: &mut Cluster, fault: &Fault, faults: u32) -> Result<()> {
         let error = &fault.failure.error;
-        if (self.is_admitted || self.is_scoring) && error.kind == ErrorKind::Lapsed {
+        if (self.is_admitted || self.is_scoring)
+            && error.kind == ErrorKind::Lapsed
+            && !self.reads_only_folders
+        {
             let fault =
                 Fault { node: fault.node.clone(), failure: Error::unavailable(error).into() };
             return self.record(cluster, &fault, faults);
