@@ -129,3 +129,13 @@ def test_models_that_differ_in_a_reading_option_are_not_said_to_have_the_same_in
         train(pd.concat([rows, rows[:1000]]), copies=it) for it in ("artefacts", "recurring")
     )
     assert "copies" in [it["key"] for it in old.compare(new)["differences"]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_a_frames_row_that_the_new_model_cannot_read_is_in_its_segment(tmp_path: Path) -> None:
+    rows, test = (titles(it, 1000, 5, 0.9).assign(weight="1", shop="a") for it in (1, 2))
+    old, new = train(rows), train(rows, number_column="weight", max_bad_rows=500)
+    test.loc[test.index[:400], ["weight", "shop"]] = "see label", "b"
+    test.to_csv(path := tmp_path / "test.csv", index=False)
+    of_frame, of_file = (old.compare(new, it, by="shop")["test"] for it in (test, path))
+    assert of_frame["segments"] == of_file["segments"]

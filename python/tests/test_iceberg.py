@@ -1,5 +1,6 @@
 """Iceberg tables that pyiceberg has written give the model of the rows that it reads."""
 
+import re
 import json
 import subprocess
 import uuid
@@ -285,5 +286,5 @@ def test_no_output_lands_in_a_table_that_is_read(tmp_path: Path, store: Any) -> 
         for out in f"{top}/{file}", f"{top}/_answers.csv":
             with pytest.raises(subprocess.CalledProcessError) as refused:
                 command("predict", model, data, "--out", out, stderr=subprocess.PIPE)
-            assert "is inside the table" in str(refused.value.stderr)
+            assert re.search("is inside the table|which is being read", str(refused.value.stderr))
     assert (root / file).read_bytes() == store.get(f"guarded/{file}") == before

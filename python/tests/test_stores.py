@@ -20,7 +20,7 @@ from conftest import COMMAND, command
 ROWS = b"cup 1:1\nmug 2:1\n" * 10
 LOGS = {
     "Delta": "_delta_log/00000000000000000000.json",
-    "Iceberg": "metadata/00001-6f1c.metadata.json",
+    "Iceberg": "metadata/00001-6f1c2a94-0b7d-4e35-9a18-c53d7e20b4f6.metadata.json",
     "Hudi": ".hoodie/hoodie.properties",
 }
 

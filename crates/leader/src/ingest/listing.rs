@@ -344,6 +344,7 @@ impl Listing {
         let (step, mut all_answered) = (self.step(cx, is_admitted), true);
         for node in cx.cluster.members.hash_ring().to_vec() {
             let slot = self.local.entry(node.clone()).or_default();
+            slot.takes_refusals = true;
             match cx.steps.collect(cx.cluster, slot) {
                 Err(error) if error.kind.blames_input() => {
                     self.refusals.insert(node.clone(), error);

@@ -441,7 +441,8 @@ fn a_cluster_can_be_recovered_after_a_job_was_submitted_to_the_emptied_etcd() {
         let before = saved_files();
         power_on(&cluster);
         sleep(seconds(30)).await;
-        assert_eq!(cluster.client.cluster().await.unwrap().strangers.len(), 2);
+        // The first client stays with the cluster that has answered it.
+        assert_eq!(cluster.client_of(&[0, 1, 2]).cluster().await.unwrap().strangers.len(), 2);
 
         let options = |force, from: Option<&str>| RecoverOptions {
             force,
@@ -506,7 +507,8 @@ fn a_stray_node_that_wins_an_election_does_not_make_a_request_bad_input() {
         let error = cluster.client.ask(ListJobs).await.unwrap_err();
         assert_ne!(error.kind, ErrorKind::BadInput, "{error}");
         cluster.boot(0);
-        eventually("it answers", async || cluster.client.ask(ListJobs).await.is_ok()).await;
+        let client = cluster.client_of(&[0, 1, 2]);
+        eventually("it answers", async || client.ask(ListJobs).await.is_ok()).await;
         let choice =
             RecoverOptions { force: true, from: Some("node1".into()), ..Default::default() };
         cluster.boot(2);

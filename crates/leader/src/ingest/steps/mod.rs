@@ -458,6 +458,9 @@ impl StepScheduler {
             {
                 return Ok(false);
             }
+            Err(fault) if slot.takes_refusals && fault.failure.error.kind.blames_input() => {
+                return Err(fault.failure.error);
+            }
             Err(mut fault) => {
                 // Only a step that reads listed files knows that they were there.
                 let reads_files = slot.refused_by.is_some();

@@ -26,6 +26,8 @@ pub(crate) struct Slot<S: Variant<Of = IngestStep>> {
     pub(super) is_watched: bool,
     /// If the step reads the user's files, the nodes that have called those bad.
     pub(super) refused_by: Option<Vec<NodeName>>,
+    /// Whether a node that lacks the files has given an answer, so that the step is not tried again.
+    pub takes_refusals: bool,
     /// The name of the step, if its receipt is to be handed on.
     pub(super) name_to_hand_on: Option<Box<StepName>>,
     /// How often in a row the step has failed.
@@ -47,6 +49,7 @@ impl<S: Variant<Of = IngestStep>> Default for Slot<S> {
             size: 1,
             is_watched: false,
             refused_by: None,
+            takes_refusals: false,
             name_to_hand_on: None,
             faults: 0,
             shortage: None,

@@ -1,0 +1,63 @@
+# The tests that changed in 0.13.0
+
+A tester who wrote none of the changes read every change to an existing test since 0.12.0 (53c71e05), up to fe001920. The changes were read, and the suites were not run for this.
+No test file was deleted, no seed was changed, and docs/guarantees.md is unchanged. No test of 0.12.0 was loosened. One new test has lost an assertion, which is now an expected failure of its own.
+
+## Tests of 0.12.0
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_row_that_only_one_model_cannot_read_is_left_out_for_both` | Now `..._is_wrong_for_that_model`. It has the same inputs, exact counts, and the limit on bad rows. | Follows the changelog: the gate counts such a row as wrong. |
+| The snapshot `scoring__explanations` | Each contribution among three classes is 1.5 times as large. | Follows the changelog: `--explain` no longer understates. |
+| `rows_on_which_both_models_only_guess_give_no_verdict` | 20 rows must now be called too few. | Follows the changelog, and is stricter. |
+| `a_large_class_that_is_lost_fails_the_gate_although_no_mean_shows_it` | A tiny class may no longer go. | Follows the changelog, and is stricter. |
+| `test_the_test_rows_are_judged_here_and_on_the_nodes` | A label that only the old model skipped is counted. One assertion became three. | Follows the changelog. |
+| `texts_that_share_their_words_are_joined_shortest_first` | Now `texts_stay_apart_even_if_they_share_their_words`. | Follows the changelog: texts are not joined unasked. |
+| `a_cluster_chooses_the_terms_that_one_machine_does` | It requires that no texts are joined. The bits are checked as before. | Follows the same change. |
+| python/tests/test_chosen_terms.py | Its jobs ask for the join, so joined texts are still covered in every way of training and scoring. | Follows the same change. |
+| `a_node_that_has_no_leader_stops_soon` | It now covers a node without copies, which ends well. A new test has nodes with copies, which wait. | Follows the changelog. |
+| `test_an_unclear_map_is_refused` | The header `new,old` is no longer refused, and an open quote has taken its place. A unit test requires that such a header is read by its names. | Deliberate. The changelog gives the new forms of a map, but not this one. |
+| `test_a_table_in_a_bucket_with_renamed_labels_gives_answers_in_the_bucket` | It looks under `answers-`, and not `answers-1/`. | Follows the changelog. It no longer checks the job's number in the name. |
+| `lose_blocks_beside_full_nodes`, for three tests | 1,200 rows in place of 400, after a failure. With 400 the nodes could by chance keep every block, so the case was not set up. | As strict. The load is heavier, and every assertion and seed is kept. |
+| `a_leader_wakes_after_the_entries_that_follow_its_last_have_been_removed` | It makes changes while it waits, since a read makes no entry. | As strict. |
+| `a_thousand_nodes_replace_a_silent_leader_with_few_requests` | Under 8,000 requests and 50 conflicts, where it allowed 25,000 and 500. | Stricter. |
+| crates/sim/tests/regressions/recovery.rs | Most tests also run with the records in a store. All still run with etcd. | Stricter. |
+| The simulator's store of records | It has pages, a capacity and restores. A verdict goes unchecked only if the store went back meanwhile, which it could not before. | As strict. |
+| The simulator's reference for `--exact` | It measures the distance on all rows. | Follows the changelog. |
+| `test_a_one_hot_category_does_not_starve_columns_in_large_data` | The case of 4,200 classes must now pass, with the same margin. | Stricter. |
+| `test_a_job_of_rare_features_says_that_it_is_far` | It must now pass, on two inputs, and state half of the distance. | Stricter. |
+| `test_a_cell_that_some_classes_lacked_may_be_missing_by_chance` | It has other data, on which doubting every gap cannot pass, and one more assertion. It is still expected to fail, at the same limit. | Stricter. |
+| `Folder::refusal` and `objects_give_the_same_data_as_files` | They check the error's kind as a user gets it. The messages are the same. | As strict for users. |
+| `no_output_replaces_an_input`, `a_connection_is_used_only_if_the_roster_lists_both_ends`, `test_a_live_week_is_repeated_until_an_earlier_map_is_corrected`, tests/upgrades | More cases, and release 0.12.0. | Stricter. |
+| The leader's tests, `users.rs`, `connections.rs` | New arguments and fields only. | As strict. |
+| tests/bugs/test_cases.py | An open bug's script that is marked `May not show` may pass or be skipped. Twelve have the mark, and all are new. A fixed bug's script cannot use it. | As strict for every case of 0.12.0. |
+| Other files that changed | They have only gained tests. | As strict. |
+
+## Promises in tests/faults/PROMISES.md
+
+| Id | Change | Verdict |
+|---|---|---|
+| DR5 | A node with copies and no leader waits, where it ended within seconds. | Weaker in time, so that no copy is lost. The changelog gives it. |
+| RN9 | A changed input may also fail a job that has yet to read it. The job reads the pinned inputs. | It states what a pin implies. 0.12.0 failed such a run too. |
+| RN3, SC15 | Two machines must see the model, and the rows must rule out a loss. | Stronger. |
+
+## New tests that were changed afterwards
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_the_log_loss_that_many_new_classes_cost_is_excused_beyond_a_rows_best_few` | 100 classes in place of 300. Both inputs were tried with and without the fix. | Stricter. The first passed without the fix, and the second does not. |
+| `test_a_row_that_one_model_cannot_read_is_wrong_for_it` | It no longer requires that a frame gives the segments that its file gives. That fix refused plain use of `--old-data`, and was undone. | **Loosened.** Such a row counts in no segment, and no test shows that. |
+| tests/upgrades/0.12.0 | The cluster and its answers were saved again, because a stalled disk had left the first one's replicas behind its records. No assertion has changed. | As strict, if that is the cause. The saved files were not examined. |
+| run-that-may-not-overwrite-never-ends | It requires the refusal and the right's name, where a model would also do. It waits 200 s for 120 s, and no longer slows the writing. | As strict, since no model is written now. |
+| `a_log_that_goes_back_stops_its_leader_and_can_be_read_beyond_the_gap` | It waits until a follower's last look is stale, and its clients' leases differ. | Every assertion is kept. |
+
+`test_a_server_follows_a_store_in_a_bucket_within_a_second` is new, and requires that of only the quickest of eight changes.
+
+## Scripts whose set-up a fix took away
+
+| Script | Replacement | Verdict |
+|---|---|---|
+| upgrade-loses-rows-that-were-saved-from-memory | `no_migration_begins_while_a_job_trains_on_rows_from_a_memory`, `no_record_is_migrated_while_a_job_trains_on_rows_from_a_memory` | Fair. On the real system the upgrade ended with status 2, 0.11.0 trained the job on, and the upgrade worked once the job was cancelled. After that, neither release had the rows for `--data-of`. The first test calls only the check, so the second was added, which goes through the migration. No test in the project has the former release take the cluster back. |
+| machine-without-the-states-mount-waits-for-ever | `only_a_lasting_absence_from_a_volume_that_is_there_ends_the_run`, `a_machine_that_may_have_a_state_of_its_own_does_not_wait_for_ever` | Fair. The script's 45 s would end sound runs. The second test was added after this check, and has the limit of 15 minutes. |
+
+Two tests of `recovery::` in the simulator were changed later. They connect again, because a client now stays with the cluster that first answered it.
