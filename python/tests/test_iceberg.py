@@ -1,7 +1,7 @@
 """Iceberg tables that pyiceberg has written give the model of the rows that it reads."""
 
-import re
 import json
+import re
 import subprocess
 import uuid
 from pathlib import Path
