@@ -186,24 +186,26 @@ impl Departure {
         // A disk that hangs must not keep the process from ending.
         let deadline = self.runtime.now() + self.timeouts.failure_timeout;
         loop {
-            let may_end = self.state().due_mark.is_none() || self.runtime.now() >= deadline;
-            if let Some(outcome) = self.outcome(store, has_records()).filter(|_| may_end) {
+            let is_late = self.runtime.now() >= deadline;
+            let may_end = self.state().due_mark.is_none() || is_late;
+            if let Some(outcome) = self.outcome(store, has_records(), is_late).filter(|_| may_end) {
                 return outcome;
             }
             self.runtime.sleep(self.timeouts.heartbeat() / 16).await;
         }
     }
 
-    fn outcome(&self, store: &ObjectStore, has_records: bool) -> Option<Result<()>> {
+    /// Until it `is_late`, a session may be about to open.
+    fn outcome(&self, store: &ObjectStore, has_records: bool, is_late: bool) -> Option<Result<()>> {
         let has_no_copies = store.copy_count() == 0;
         let state = self.state();
-        state.outcome.clone().or((state.session.is_none() && has_no_copies).then(|| {
-            match has_records {
-                true => {
-                    Err(Error::unavailable("it has no leader, and has a replica of the records"))
-                }
-                false => Ok(()),
-            }
-        }))
+        if state.outcome.is_some() || state.session.is_some() || !has_no_copies {
+            state.outcome.clone()
+        } else if has_records {
+            let problem = "it has no leader, and has a replica of the records";
+            is_late.then(|| Err(Error::unavailable(problem)))
+        } else {
+            Some(Ok(()))
+        }
     }
 }

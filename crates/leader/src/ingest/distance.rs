@@ -13,6 +13,13 @@ use crate::{cluster::Cluster, committed_epochs::Committed};
 /// An input whose nodes are down is awaited for this many repair delays.
 const DELAYS_FOR_AN_OUTAGE: u32 = 10;
 
+/// What the job is making again. Weights cannot be made without the data.
+pub(crate) enum Remaking {
+    Nothing,
+    Weights,
+    Data,
+}
+
 /// Drives the step. The model is saved already, so the step is given up if it cannot fit or keeps failing.
 pub(crate) struct Measuring {
     steps: StepScheduler,
@@ -29,13 +36,13 @@ impl Measuring {
     }
 
     /// Starts the step, or starts it again after a fault. Returns the distance once it is known. A lost input is
-    /// waited for while the job `is_rebuilding`, or for the length of a short outage.
+    /// waited for while the job `is_rebuilding` it, or for the length of a short outage.
     pub fn advance(
         &mut self,
         cluster: &mut Cluster,
         submission: &Submission,
         (data, schedule, model): (&DataRecord, Object, &Committed),
-        is_rebuilding: bool,
+        is_rebuilding: Remaking,
     ) -> Result<Option<f64>> {
         DistanceCheck::check_size(data.shape)?;
         self.steps.collect(cluster, &mut self.slot)?;
@@ -47,11 +54,15 @@ impl Measuring {
         let examples = &data.example_blocks;
         let first = &examples[..DistanceCheck::first_example_blocks(data.shape) as usize];
         let blocks = Vec::from_iter(model.blocks.iter().map(|block| block.object));
-        let inputs = || [&data.stats, &schedule].into_iter().chain(examples).chain(&blocks);
-        let is_gone = |it: &Object| {
-            cluster.is_missing(it) || cluster.replicas.is_lost_for(it, DELAYS_FOR_AN_OUTAGE)
+        let rows = || [&data.stats, &schedule].into_iter().chain(examples);
+        let inputs = || rows().chain(&blocks);
+        let is_long_lost = |it: &Object| cluster.replicas.is_lost_for(it, DELAYS_FOR_AN_OUTAGE);
+        let is_hopeless = match is_rebuilding {
+            Remaking::Nothing => inputs().any(|it| cluster.is_missing(it) || is_long_lost(it)),
+            Remaking::Weights => rows().any(is_long_lost),
+            Remaking::Data => false,
         };
-        if !is_rebuilding && inputs().any(is_gone) {
+        if is_hopeless {
             return Err(Error::not_found("some of its rows or weights are on no node that is up"));
         } else if !cluster.replicas.has_all(inputs()) {
             return Ok(None);

@@ -68,7 +68,7 @@ use rotamax_wire::{
 };
 
 pub(super) use self::{
-    distance::Measuring,
+    distance::{Measuring, Remaking},
     inherit::Inheriting,
     input::changed_files,
     preloading::Preloading,

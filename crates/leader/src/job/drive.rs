@@ -20,7 +20,9 @@ use super::{
 use crate::{
     cluster::Cluster,
     committed_epochs::{CommittedEpochs, Rebuild},
-    ingest::{BlockedStep, Ingest, Inheriting, Measuring, Scheduling, Validating, changed_files},
+    ingest::{
+        BlockedStep, Ingest, Inheriting, Measuring, Remaking, Scheduling, Validating, changed_files,
+    },
     repair::{Copyset, DesiredObjects, DesiredReplicas},
     training::Training,
 };
@@ -403,9 +405,13 @@ impl Job {
     }
 
     fn advance_measuring(&mut self, cluster: &mut Cluster) {
-        let is_rebuilding = self.work.ingest().is_some()
-            || self.work.scheduling().is_some()
-            || self.has_laps_to_run();
+        let is_rebuilding = if self.work.ingest().is_some() || self.work.scheduling().is_some() {
+            Remaking::Data
+        } else if self.has_laps_to_run() {
+            Remaking::Weights
+        } else {
+            Remaking::Nothing
+        };
         let Phase::Measuring(measuring) = &mut self.work.phase else { return };
         let result = match (&self.data, self.schedule, self.committed_epochs.epochs.last()) {
             (Some(data), Some(schedule), Some(model)) => {

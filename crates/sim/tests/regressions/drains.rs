@@ -270,7 +270,8 @@ fn a_node_that_has_no_leader_and_no_copies_stops_soon() {
     on_many_seeds(|| async {
         let cluster = start_led_by(0, NodePlan::large(3)).await;
         let _cut = network::cut(&[2], &[0, 1]);
-        assert_eq!(give_notice(&cluster, &[2], seconds(10)).await, [Ok(())]);
+        let refusal = give_notice(&cluster, &[2], seconds(10)).await.remove(0).unwrap_err();
+        assert!(refusal.message.contains("has a replica of the records"), "{refusal}");
     });
 }
 

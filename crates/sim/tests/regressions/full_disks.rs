@@ -66,7 +66,9 @@ fn a_rebuild_fits_beside_a_half_written_epoch() {
     on_many_seeds(|| async {
         let (cluster, job) = start_tightly(&heavy_job().prepare(), 2, 0).await;
         as_soon_as("epoch 3 is committed", async || counter(job) >= 3).await;
-        let is_half_written = async || cluster.status(job).await.unwrap().laps_done >= 60;
+        // A request for the status can take longer than the rest of the epoch.
+        let before = count_of("results accepted");
+        let is_half_written = async || count_of("results accepted") >= before + 60;
         as_soon_as("epoch 4 is half written", is_half_written).await;
         // The next slice replica to open the epoch would read these normalizers.
         let normalizers = records(job).unwrap().normalizers;
