@@ -13,10 +13,10 @@ use crate::{cluster::Cluster, committed_epochs::Committed};
 /// An input whose nodes are down is awaited for this many repair delays.
 const DELAYS_FOR_AN_OUTAGE: u32 = 10;
 
-/// What the job is making again. Weights cannot be made without the data.
+/// What the job is making again. Its model, or the schedule of that, cannot be made without the data.
 pub(crate) enum Remaking {
     Nothing,
-    Weights,
+    Model,
     Data,
 }
 
@@ -54,12 +54,12 @@ impl Measuring {
         let examples = &data.example_blocks;
         let first = &examples[..DistanceCheck::first_example_blocks(data.shape) as usize];
         let blocks = Vec::from_iter(model.blocks.iter().map(|block| block.object));
-        let rows = || [&data.stats, &schedule].into_iter().chain(examples);
-        let inputs = || rows().chain(&blocks);
+        let rows = || examples.iter().chain([&data.stats]);
+        let inputs = || rows().chain([&schedule]).chain(&blocks);
         let is_long_lost = |it: &Object| cluster.replicas.is_lost_for(it, DELAYS_FOR_AN_OUTAGE);
         let is_hopeless = match is_rebuilding {
             Remaking::Nothing => inputs().any(|it| cluster.is_missing(it) || is_long_lost(it)),
-            Remaking::Weights => rows().any(is_long_lost),
+            Remaking::Model => rows().any(is_long_lost),
             Remaking::Data => false,
         };
         if is_hopeless {

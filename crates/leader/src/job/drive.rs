@@ -405,10 +405,10 @@ impl Job {
     }
 
     fn advance_measuring(&mut self, cluster: &mut Cluster) {
-        let is_rebuilding = if self.work.ingest().is_some() || self.work.scheduling().is_some() {
+        let is_rebuilding = if self.work.ingest().is_some() {
             Remaking::Data
-        } else if self.has_laps_to_run() {
-            Remaking::Weights
+        } else if self.work.scheduling().is_some() || self.has_laps_to_run() {
+            Remaking::Model
         } else {
             Remaking::Nothing
         };
