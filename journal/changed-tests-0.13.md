@@ -67,3 +67,6 @@ These were changed after the reading too, and have had no second reader:
 - Seed 2 of `a_slow_nodes_steps_are_repeated_by_idle_ones` misses its bound, and is an expected failure of its own. Seed 20 takes its place.
 - `a_rebuild_fits_beside_a_half_written_epoch` counts the accepted blocks, since a request for the status could miss the moment.
 - `a_node_that_has_no_leader_and_no_copies_stops_soon`, new in this release, expects the refusal that a node with a replica of the records now gives.
+- `new-archive-lacks-deleted-jobs-models` gives `--forget-archive` after it renames the archive, as the changelog now asks.
+- `test_a_half_trained_job_keeps_its_epoch_and_its_advice_works` accepts a job whose saved records show that it had ended. One of 0.12.0's three had.
+- `test_iceberg.py` accepts either guard's words for an output inside a table, and `test_stores.py` gives its Iceberg log a real name.

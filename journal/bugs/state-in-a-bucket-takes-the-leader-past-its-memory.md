@@ -13,4 +13,6 @@ been limited.
 **Cost.** The bucket's client still takes about 5 MiB, so a node's caches leave it 6. Tasks do not, and under this load nodes still peaked at up to
 91 MiB without that margin, where with etcd they reach 67. Why the gap is so wide was not found.
 
+**It is still open.** On a crowded machine, a node restarted after 54 jobs with these fixes. Tasks should leave the margin too.
+
 **Found by:** the checker of histories.

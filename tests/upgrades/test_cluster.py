@@ -159,12 +159,18 @@ def test_a_key_from_before_the_upgrade_gives_its_job(cluster: OldCluster) -> Non
 
 def test_a_half_trained_job_keeps_its_epoch_and_its_advice_works(cluster: OldCluster) -> None:
     skip_unless_the_recipe_has_changed()
+    saved = json.loads((cluster.folder / "etcd.json").read_text())["values"]
     cluster.upgrade()
     for name, suffix in HALF_TRAINED.items():
         job, rows = cluster.ask("status", name), f"data/test.{suffix}"
-        assert job["state"] == "failed"
+        progress = json.loads(saved[f"rotamax/state/jobs/{job['job']}/progress"])
+        # One job of 0.12.0 committed its last epoch just before its nodes were killed.
+        had_ended = progress["committed_epoch"] == job["planned_epochs"]
+        assert job["state"] == ("done" if had_ended else "failed")
         if name != "half-warm":
             check_answers(name, f"job-{name}", rows, "--cluster", cluster.folder)
+        if had_ended:
+            continue
         cluster.run("export", name, "--out", name)
         assert predictions(name, rows) == predictions(job["job"], rows, "--cluster", cluster.folder)
 

@@ -79,7 +79,10 @@ if (audit := attempt("audit", child, rows)).status != 0:
 
 shutil.move(last, old)
 run("policy", "--archive", old)
+await_error("--forget-archive")
+run("policy", "--forget-archive", last)
 await_move()
+meaning() == newest or bug(f"after the folder was renamed, the name gives {meaning()}")
 
 shutil.rmtree(old)
 run("policy", "--archive", SCRATCH / "empty")
