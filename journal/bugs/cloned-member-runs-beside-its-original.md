@@ -16,4 +16,7 @@ A first attempt stopped a running clone once its original was back. The member's
 **Cost.** A member whose third port is closed to the others now waits, and says why. A round of the probe may take a second longer while a
 member is silent.
 
+**It is open again.** With about seven runnable threads for each core, the case once saw the clone resume beside a quorum. By the code, which is that of 0.12.0, `rejoin` takes launchers
+that do not answer within a second for those of an earlier release, and then asks nobody to vouch. Only a refusal of the protocol's version should count as that. This has not been tried.
+
 **Found by:** a tester, from the code.
