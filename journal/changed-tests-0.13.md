@@ -1,7 +1,7 @@
 # The tests that changed in 0.13.0
 
 A tester who wrote none of the changes read every change to an existing test since 0.12.0 (53c71e05), up to fe001920. The changes were read, and the suites were not run for this.
-No test file was deleted, no seed was changed, and docs/guarantees.md is unchanged. No test of 0.12.0 was loosened. One new test has lost an assertion, which is now an expected failure of its own.
+Up to that commit, no test file was deleted, no seed was changed, no test of 0.12.0 was loosened, and docs/guarantees.md is unchanged. **Some were loosened later:** see the last list. One new test has lost an assertion, which is now an expected failure of its own.
 
 ## Tests of 0.12.0
 
@@ -15,7 +15,7 @@ No test file was deleted, no seed was changed, and docs/guarantees.md is unchang
 | `texts_that_share_their_words_are_joined_shortest_first` | Now `texts_stay_apart_even_if_they_share_their_words`. | Follows the changelog: texts are not joined unasked. |
 | `a_cluster_chooses_the_terms_that_one_machine_does` | It requires that no texts are joined. The bits are checked as before. | Follows the same change. |
 | python/tests/test_chosen_terms.py | Its jobs ask for the join, so joined texts are still covered in every way of training and scoring. | Follows the same change. |
-| `a_node_that_has_no_leader_stops_soon` | It now covers a node without copies, which ends well. A new test has nodes with copies, which wait. | Follows the changelog. |
+| `a_node_that_has_no_leader_stops_soon` | It now covers a node without copies, which ends soon. A new test has nodes with copies, which wait. | Follows the changelog. |
 | `test_an_unclear_map_is_refused` | The header `new,old` is no longer refused, and an open quote has taken its place. A unit test requires that such a header is read by its names. | Deliberate. The changelog gives the new forms of a map, but not this one. |
 | `test_a_table_in_a_bucket_with_renamed_labels_gives_answers_in_the_bucket` | It looks under `answers-`, and not `answers-1/`. | Follows the changelog. It no longer checks the job's number in the name. |
 | `lose_blocks_beside_full_nodes`, for three tests | 1,200 rows in place of 400, after a failure. With 400 the nodes could by chance keep every block, so the case was not set up. | As strict. The load is heavier, and every assertion and seed is kept. |
@@ -30,7 +30,7 @@ No test file was deleted, no seed was changed, and docs/guarantees.md is unchang
 | `Folder::refusal` and `objects_give_the_same_data_as_files` | They check the error's kind as a user gets it. The messages are the same. | As strict for users. |
 | `no_output_replaces_an_input`, `a_connection_is_used_only_if_the_roster_lists_both_ends`, `test_a_live_week_is_repeated_until_an_earlier_map_is_corrected`, tests/upgrades | More cases, and release 0.12.0. | Stricter. |
 | The leader's tests, `users.rs`, `connections.rs` | New arguments and fields only. | As strict. |
-| tests/bugs/test_cases.py | An open bug's script that is marked `May not show` may pass or be skipped. Twelve have the mark, and all are new. A fixed bug's script cannot use it. | As strict for every case of 0.12.0. |
+| tests/bugs/test_cases.py | An open bug's script that is marked `May not show` may pass or be skipped. Twelve new ones have the mark, and the two that the last list reopens. A fixed bug's script cannot use it. | As strict for every other case. |
 | Other files that changed | They have only gained tests. | As strict. |
 
 ## Promises in tests/faults/PROMISES.md
@@ -61,12 +61,13 @@ No test file was deleted, no seed was changed, and docs/guarantees.md is unchang
 | machine-without-the-states-mount-waits-for-ever | `only_a_lasting_absence_from_a_volume_that_is_there_ends_the_run`, `a_machine_that_may_have_a_state_of_its_own_does_not_wait_for_ever` | Fair. The script's 45 s would end sound runs. The second test was added after this check, and has the limit of 15 minutes. |
 
 Two tests of `recovery::` in the simulator were changed later. They connect again, because a client now stays with the cluster that first answered it.
-These were changed after the reading too, and have had no second reader:
+These were changed after the reading too. Another tester read all but the last, and found the first two, the half-trained job's and the bucket's case looser than before.
 
 - `much_of_the_term_lists_is_sent_while_pieces_are_being_parsed` misses its bound of 0.75, with 0.83, and is now an expected failure that must stay under 0.9.
 - Seed 2 of `a_slow_nodes_steps_are_repeated_by_idle_ones` misses its bound, and is an expected failure of its own. Seed 20 takes its place.
-- `a_rebuild_fits_beside_a_half_written_epoch` counts the accepted blocks, since a request for the status could miss the moment.
-- `a_node_that_has_no_leader_and_no_copies_stops_soon`, new in this release, expects the refusal that a node with a replica of the records now gives.
+- `a_rebuild_fits_beside_a_half_written_epoch` counts the accepted results, since a request for the status could miss the moment.
+- `a_node_that_has_no_leader_and_no_copies_stops_soon`, which is 0.12.0's test renamed, expects the refusal that a node with a replica of the records now gives.
 - `new-archive-lacks-deleted-jobs-models` gives `--forget-archive` after it renames the archive, as the changelog now asks.
-- `test_a_half_trained_job_keeps_its_epoch_and_its_advice_works` accepts a job whose saved records show that it had ended. One of 0.12.0's three had.
+- `test_a_half_trained_job_keeps_its_epoch_and_its_advice_works` accepts a job whose saved records show that it had ended. One of 0.12.0's three had, so that release has no half-trained job on shared files.
 - `test_iceberg.py` accepts either guard's words for an output inside a table, and `test_stores.py` gives its Iceberg log a real name.
+- `state-in-a-bucket-takes-the-leader-past-its-memory` and `cloned-member-runs-beside-its-original` each showed their bug once on a crowded machine. They are open again, and marked `May not show`.

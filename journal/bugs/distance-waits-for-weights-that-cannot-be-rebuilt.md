@@ -10,4 +10,4 @@
 
 **The test.** `a_job_warns_if_its_distance_could_not_be_measured`.
 
-**The cost.** None.
+**The cost.** None. By the code, the wait may remain if only the order of the rows or the parent is away.

@@ -166,6 +166,7 @@ def test_a_half_trained_job_keeps_its_epoch_and_its_advice_works(cluster: OldClu
         progress = json.loads(saved[f"rotamax/state/jobs/{job['job']}/progress"])
         # One job of 0.12.0 committed its last epoch just before its nodes were killed.
         had_ended = progress["committed_epoch"] == job["planned_epochs"]
+        assert name == "half-shared" or not had_ended
         assert job["state"] == ("done" if had_ended else "failed")
         if name != "half-warm":
             check_answers(name, f"job-{name}", rows, "--cluster", cluster.folder)
