@@ -46,7 +46,7 @@ Up to that commit, no test file was deleted, no seed was changed, no test of 0.1
 | Test | Change | Verdict |
 |---|---|---|
 | `test_the_log_loss_that_many_new_classes_cost_is_excused_beyond_a_rows_best_few` | 100 classes in place of 300. Both inputs were tried with and without the fix. | Stricter. The first passed without the fix, and the second does not. |
-| `test_a_row_that_one_model_cannot_read_is_wrong_for_it` | It no longer requires that a frame gives the segments that its file gives. That fix refused plain use of `--old-data`, and was undone. | **Loosened.** Such a row counts in no segment, and no test shows that. |
+| `test_a_row_that_one_model_cannot_read_is_wrong_for_it` | It no longer requires that a frame gives the segments that its file gives. That fix refused plain use of `--old-data`, and was undone. | **Loosened.** Such a row counts in no segment, as an expected failure now shows. |
 | tests/upgrades/0.12.0 | The cluster and its answers were saved again, because a stalled disk had left the first one's replicas behind its records. No assertion has changed. | As strict, if that is the cause. The saved files were not examined. |
 | run-that-may-not-overwrite-never-ends | It requires the refusal and the right's name, where a model would also do. It waits 200 s for 120 s, and no longer slows the writing. | As strict, since no model is written now. |
 | `a_log_that_goes_back_stops_its_leader_and_can_be_read_beyond_the_gap` | It waits until a follower's last look is stale, and its clients' leases differ. | Every assertion is kept. |
@@ -61,7 +61,7 @@ Up to that commit, no test file was deleted, no seed was changed, no test of 0.1
 | machine-without-the-states-mount-waits-for-ever | `only_a_lasting_absence_from_a_volume_that_is_there_ends_the_run`, `a_machine_that_may_have_a_state_of_its_own_does_not_wait_for_ever` | Fair. The script's 45 s would end sound runs. The second test was added after this check, and has the limit of 15 minutes. |
 
 Two tests of `recovery::` in the simulator were changed later. They connect again, because a client now stays with the cluster that first answered it.
-These were changed after the reading too. Another tester read all but the last, and found the first two, the half-trained job's and the bucket's case looser than before.
+These were changed after the reading too. Another tester read all but the clone's case and the last, and found the first two, the half-trained job's and the bucket's case looser than before.
 
 - `much_of_the_term_lists_is_sent_while_pieces_are_being_parsed` misses its bound of 0.75, with 0.83, and is now an expected failure that must stay under 0.9.
 - Seed 2 of `a_slow_nodes_steps_are_repeated_by_idle_ones` misses its bound, and is an expected failure of its own. Seed 20 takes its place.
@@ -71,3 +71,4 @@ These were changed after the reading too. Another tester read all but the last, 
 - `test_a_half_trained_job_keeps_its_epoch_and_its_advice_works` accepts a job whose saved records show that it had ended. One of 0.12.0's three had, so that release has no half-trained job on shared files.
 - `test_iceberg.py` accepts either guard's words for an output inside a table, and `test_stores.py` gives its Iceberg log a real name.
 - `state-in-a-bucket-takes-the-leader-past-its-memory` and `cloned-member-runs-beside-its-original` each showed their bug once on a crowded machine. They are open again, and marked `May not show`.
+- `users_take_turns_and_the_queue_survives_a_restart` failed once, when the last job's schedule was ready first and it had the idle node for a quarter of a second. A start that a job gives up to those before it no longer counts.

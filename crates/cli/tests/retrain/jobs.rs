@@ -63,9 +63,15 @@ fn users_take_turns_and_the_queue_survives_a_restart() {
     // Two jobs can end between two polls, so the order is read from the logs, whose lines begin with the time.
     let logs = files_under(&cluster.path("cluster/logs")).into_iter().map(std::fs::read_to_string);
     let logs: String = logs.map(Result::unwrap).collect();
-    order.sort_by_key(|job| {
-        let placings = logs.lines().filter(|it| it.contains(&format!("job {job}: cut the data")));
-        placings.min().expect("the job has been given a node")
+    let first = |job, what: &str, after: &str| {
+        let lines = logs.lines().filter(|it| it.contains(&format!("job {job}: ")) && *it > after);
+        lines.filter(|it| it.contains(what)).min()
+    };
+    let last_start = order.map(|job| first(job, "cut the data", "")).into_iter().max().flatten();
+    order.sort_by_key(|&job| {
+        // A job whose schedule is made first may use the idle node, but must give it up to those before it.
+        let gave_way = first(job, "wanted elsewhere", "").filter(|&it| Some(it) < last_start);
+        first(job, "cut the data", gave_way.unwrap_or("")).expect("the job has been given a node")
     });
     assert_eq!(order, [bob, ann_first, ann_second]);
     let waited: Value = serde_json::from_slice(&waiter.wait_with_output().unwrap().stdout).unwrap();
