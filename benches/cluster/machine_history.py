@@ -14,6 +14,14 @@ import stages
 import usage
 
 TASK_LINE = re.compile(r"(\S+)Z +DEBUG (\d+\.\d+) (?:starts on (\S+): (\w+)|has ended)")
+# Lines that mark a moment. Each gives a span of no length, whose kind is the line's words.
+FOLLOWING, SUBMITTED, STORED, COMMITTED = (
+    "following",
+    "submit job",
+    "stored data",
+    "committed epoch",
+)
+MARK_LINE = re.compile(rf"(\S+)Z +INFO .*?({FOLLOWING}|{SUBMITTED}|{STORED}|{COMMITTED}) ")
 # The kind of the span in which a batch of class blocks waits for a thread, and is then trained.
 STAGE = "stage"
 # The kind of the span in which it is offered to the next node, and sent.
@@ -25,7 +33,7 @@ READERS = 8
 
 
 class Span(NamedTuple):
-    """A task, a stage or a hand-off, in seconds from the job's submission."""
+    """A task, a stage or a hand-off, in seconds from the start."""
 
     kind: str
     start: float
@@ -33,11 +41,12 @@ class Span(NamedTuple):
 
 
 class MachineHistory:
-    """What one machine did during one job. Times are seconds from the job's submission."""
+    """What one machine did during one job. Times are seconds from the start."""
 
     def __init__(self, name: str, samples: list[dict], spans: list[Span], zero: float):
         self.name, self.cores, self.spans = name, samples[0]["cores"], spans
         self._times = [each["time"] - zero for each in samples]
+        self.last_sample = self._times[-1]
         link, working = busiest_link(samples), working_times(spans)
         self._used = []
         for (before, after), times in zip(pairwise(samples), pairwise(self._times), strict=True):
@@ -118,6 +127,9 @@ def logged_spans(node: str, log: str) -> Iterator[tuple[str, Span]]:
         elif token in started:
             runner, kind, start = started.pop(token)
             yield runner, Span(kind, start, at)
+    for time, kind in MARK_LINE.findall(log):
+        at = datetime.fromisoformat(f"{time}+00:00").timestamp()
+        yield node, Span(kind, at, at)
     for event in stages.read_events(node, log):
         if event.kind in FIELDS_OF_SPANS:
             kind, *fields = FIELDS_OF_SPANS[event.kind]
@@ -135,9 +147,8 @@ def read_pack(path: Path, zero: float, seconds: float) -> tuple[list[str], list[
     return nodes, [it for it in samples if -5 < it["time"] - zero < seconds + 5], spans
 
 
-def read_histories(packs: list[Path], record: dict) -> list[MachineHistory]:
-    """Each machine's part in the run of this record. A machine is called as its first node is."""
-    zero, seconds = record["submitted_at"], record["seconds"]
+def read_histories(packs: list[Path], zero: float, seconds: float) -> list[MachineHistory]:
+    """Each machine's part in the `seconds` after `zero`. It is called as its first node is."""
     machines, spans = [], defaultdict(list)
     with ProcessPoolExecutor(READERS) as pool:
         for nodes, samples, logged in pool.map(read_pack, packs, repeat(zero), repeat(seconds)):

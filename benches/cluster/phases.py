@@ -1,4 +1,4 @@
-"""Says where a run's time went, from its record and each machine's `machine.py pack`.
+"""Says where a run's time went, from each machine's pack of `machine.py` or `rented.py`.
 
 The nodes must have had ROTAMAX_LOG=info,tasks=debug,stages=debug, and the clocks must agree.
 README.md explains the tables.
@@ -6,14 +6,28 @@ README.md explains the tables.
 
 import argparse
 import gc
+import json
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from statistics import median
 
 import report
-from machine_history import HAND_OFF, STAGE, MachineHistory, Span, overlap, read_histories
+from machine_history import (
+    COMMITTED,
+    FOLLOWING,
+    HAND_OFF,
+    STAGE,
+    STORED,
+    SUBMITTED,
+    MachineHistory,
+    Span,
+    overlap,
+    read_histories,
+)
 
 # For each phase of ingest: its name, what the job's status calls its end, and its steps.
 INGEST_PHASES = [
@@ -33,11 +47,13 @@ SHARES = {
     "idle_without_work": "Idle, with none",
 }
 LAST_MACHINES = 3
+# The name, start and end of each large part of a run.
+Parts = list[tuple[str, float, float]]
 
 
 @dataclass
 class Phase:
-    """Its times are seconds from the job's submission. `spans` has the work of each machine."""
+    """Its times are seconds from the start. `spans` has the work of each machine."""
 
     name: str
     start: float
@@ -57,13 +73,44 @@ def quantile(values: Iterable[float], share: float) -> float:
     return values[round(share * (len(values) - 1))]
 
 
-def find_phases(job: dict, machines: list[MachineHistory]) -> Iterator[Phase]:
+def spans_of(
+    machines: list[MachineHistory], kinds: set[str], since: float, until: float
+) -> dict[MachineHistory, list[Span]]:
+    """The spans of these kinds that ended between two times, for each machine that has any."""
+    spans = {
+        machine: [it for it in machine.spans if it.kind in kinds and since < it.end <= until]
+        for machine in machines
+    }
+    return {machine: its for machine, its in spans.items() if its}
+
+
+def marks(machines: list[MachineHistory], kind: str) -> list[float]:
+    return sorted(it.end for machine in machines for it in machine.spans if it.kind == kind)
+
+
+def phases_of_run(machines: list[MachineHistory]) -> Iterator[Phase]:
+    """`run` keeps no record of its steps, so each kind of task in the leaders' logs is a phase."""
+    submitted, stored = marks(machines, SUBMITTED)[0], marks(machines, STORED)[0]
+    commits = marks(machines, COMMITTED)
+    yield Phase("Meet", 0, submitted, spans_of(machines, {FOLLOWING}, 0, submitted))
+    tasks = [it for machine in machines for it in machine.spans if it.kind[0].isupper()]
+    tasks = sorted((it for it in tasks if submitted < it.end <= stored), key=lambda it: it.start)
+    for kind in dict.fromkeys(it.kind for it in tasks):
+        its = [it for it in tasks if it.kind == kind]
+        end = max(it.end for it in its)
+        yield Phase(kind, its[0].start, end, spans_of(machines, {kind}, submitted, end))
+    load = Phase("Load", stored, commits[0], spans_of(machines, {"Hold"}, stored, commits[0]))
+    load.end = load.finished(1)
+    yield load
+    for epoch, (start, end) in enumerate(pairwise([stored, *commits]), 1):
+        yield Phase(f"Epoch {epoch}", start, end, spans_of(machines, {STAGE}, start, end))
+    exits = {it: [Span("exit", commits[-1], it.last_sample)] for it in machines}
+    yield Phase("Write and exit", commits[-1], max(it.last_sample for it in machines), exits)
+
+
+def phases_of_job(job: dict, machines: list[MachineHistory]) -> Iterator[Phase]:
     def phase(name: str, start: float, end: float, kinds: set[str], since: float = 0) -> Phase:
-        spans = {
-            machine: [it for it in machine.spans if it.kind in kinds and since < it.end <= end]
-            for machine in machines
-        }
-        return Phase(name, start, end, {machine: its for machine, its in spans.items() if its})
+        return Phase(name, start, end, spans_of(machines, kinds, since, end))
 
     # The leader notes a phase's end a little after its last report, by a clock that starts later.
     slack, ends, start = 0.5, dict(job["ingest_steps"]), 0
@@ -95,7 +142,7 @@ def total(machines: list[MachineHistory], start: float, end: float) -> Counter:
 def limit_row(name: str, start: float, end: float, machines: list[MachineHistory]) -> list[object]:
     """How long the same work would take if it were spread evenly and nothing waited."""
     used, cores = total(machines, start, end), sum(it.cores for it in machines)
-    links = sum(it.link_bytes_a_second for it in machines)
+    links = sum(it.link_bytes_a_second for it in machines) or math.inf
     processors = (used["computing"] + used["kernel"] + used["network"]) / cores
     times = [end - start, used["computing"] / cores, processors, used["sent"] / links]
     return [name, *(f"{it:.1f}" for it in times), f"{used['sent'] / len(machines) / 1e9:.2f}"]
@@ -146,22 +193,42 @@ def last_rows(phase: Phase) -> Iterator[list[object]]:
         yield ["", machine.name, *(f"{it:.0f}" for it in rows[machine])]
 
 
+def read_job(args: argparse.Namespace) -> tuple[str, list[MachineHistory], list[Phase], Parts]:
+    record = report.read(args.records)[args.run]
+    job, machines = (
+        record["job"],
+        read_histories(args.packs, record["submitted_at"], record["seconds"]),
+    )
+    phases = [phase for phase in phases_of_job(job, machines) if phase.spans]
+    ingest, end = job["loading_seconds"], phases[-1].end
+    parts = [("Ingest", 0, ingest), ("Epochs", ingest, end), ("Whole job", 0, end)]
+    return job["fingerprint"], machines, phases, parts
+
+
+def read_run(args: argparse.Namespace) -> tuple[str, list[MachineHistory], list[Phase], Parts]:
+    records = [json.loads(pack.with_suffix(".json").read_text()) for pack in args.packs]
+    began, ended = min(it["began"] for it in records), max(it["ended"] for it in records)
+    machines = read_histories(args.packs, began, ended - began)
+    phases = [phase for phase in phases_of_run(machines) if phase.spans]
+    ends = [marks(machines, SUBMITTED)[0], marks(machines, STORED)[0], phases[-1].start]
+    times = pairwise([0, *ends, phases[-1].end])
+    parts = [(it, *next(times)) for it in ("Meeting", "Ingest", "Epochs", "Writing")]
+    fingerprint = records[0]["results"][0].get("fingerprint", "none")
+    return fingerprint, machines, phases, [*parts, ("Whole run", 0, phases[-1].end)]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("records", type=Path, help="as given to job.py")
     parser.add_argument("packs", nargs="+", type=Path, help="a file for each machine")
+    parser.add_argument("--records", type=Path, help="as given to job.py; leave it out for `run`")
     parser.add_argument("--run", type=int, default=-1, help="its line in the records, from 0")
     args = parser.parse_args()
     # Collecting garbage among millions of spans would find none.
     gc.disable()
-    record = report.read(args.records)[args.run]
-    job, machines = record["job"], read_histories(args.packs, record)
-    phases = [phase for phase in find_phases(job, machines) if phase.spans]
+    fingerprint, machines, phases, parts = read_job(args) if args.records else read_run(args)
 
-    print(f"{record['data']} on {len(machines)} machines, fingerprint {job['fingerprint'][:12]}\n")
+    print(f"{len(machines)} machines, fingerprint {fingerprint[:12]}\n")
     header = ["", "Seconds", "Computing", "All processor time", "Links", "GB sent by a machine"]
-    ingest, end = job["loading_seconds"], phases[-1].end
-    parts = [("Ingest", 0, ingest), ("Epochs", ingest, end), ("Whole job", 0, end)]
     print(table(header, (limit_row(*part, machines) for part in parts)))
 
     header = ["Phase", "Machines", "Began", "50%", "90%", "Last", "Ended", "Tail"]
