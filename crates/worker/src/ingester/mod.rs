@@ -25,6 +25,7 @@ mod source_threads;
 mod sources;
 #[cfg(test)]
 mod tests;
+mod time_spent;
 mod validate;
 
 use std::{
@@ -51,6 +52,7 @@ use self::{
     shared_value::SharedValue,
     source_threads::{SourceThreads, StallReports},
     sources::{Indexes, SPARE_READS, SourceReader},
+    time_spent::{Activity, TimeSpent},
 };
 use crate::{
     cores::Cores,
@@ -152,8 +154,9 @@ impl Ingester {
                 | IngestStep::TryReading(_)
         ) && step.users_path().is_some();
         let reading = (is_parsing_files && self.machine.may_files_hang()).then(Arc::default);
+        let (ingester, spent) = (self, TimeSpent::default());
         let cx =
-            &StepContext { ingester: self, token, permit, stalls, reading, reading_id, copies };
+            &StepContext { ingester, token, permit, stalls, reading, reading_id, copies, spent };
         let output = match &step {
             IngestStep::ListParts(it) => output_of(it, listing::list(cx, it)).await,
             IngestStep::SurveyFiles(it) => output_of(it, listing::survey(cx, it)).await,
@@ -186,6 +189,7 @@ impl Ingester {
             IngestStep::ValidatePart(it) => output_of(it, validate::score_part(cx, it)).await,
             IngestStep::Validate(it) => output_of(it, validate::validate(cx, it)).await,
         };
+        tracing::debug!(target: "tasks", "{token}, {}, {}", step.name(), cx.spent);
         let has_forgotten_files = is_parsing_files && cx.copies.is_empty();
         output.map_err(|failure| Failure { has_forgotten_files, ..failure })
     }
@@ -213,9 +217,16 @@ struct StepContext<'a> {
     reading_id: ReadingId,
     /// What this node may read in the place of the files that were listed.
     copies: Vec<OwnCopies>,
+    spent: TimeSpent,
 }
 
 impl StepContext<'_> {
+    /// Awaits `work`, which moves this many bytes, and counts it for the log.
+    async fn doing<T>(&self, activity: Activity, bytes: u64, work: impl Future<Output = T>) -> T {
+        self.spent.add_bytes(activity, bytes);
+        self.spent.on(activity, &*self.ingester.runtime, work).await
+    }
+
     /// Makes sure that the step may use this much memory, beside any other [`Need`] that it has
     /// set.
     fn reserve(&self, bytes: u64) -> Result<(), Failure> {
@@ -229,7 +240,7 @@ impl StepContext<'_> {
 
     /// Runs slow work on another thread, which keeps the step's memory permit until it is done.
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.ingester.runtime.blocking(self.timed(work)).await
+        self.doing(Activity::Computing, 0, self.ingester.runtime.blocking(self.timed(work))).await
     }
 
     /// Like [`compute`](Self::compute), for short work of which a node may have much more than it has cores. If
@@ -238,7 +249,7 @@ impl StepContext<'_> {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        self.ingester.cores.run(self.timed(work)).await
+        self.doing(Activity::Computing, 0, self.ingester.cores.run(self.timed(work))).await
     }
 
     fn timed<T: Send, F: FnOnce() -> T + Send>(&self, work: F) -> impl FnOnce() -> T + use<T, F> {
@@ -268,19 +279,23 @@ impl StepContext<'_> {
     }
 
     async fn fetch(&self, object: &Located) -> Result<Buffer, Failure> {
-        self.ingester.peers.fetch(object).await
+        self.doing(Activity::Fetching, object.object.bytes, self.ingester.peers.fetch(object)).await
     }
 
     /// Reads a whole object without checking its hash, and without a copy if it is in this node's memory.
     async fn read_shared(&self, from: &Located) -> Result<SharedBytes, Failure> {
         Ok(match self.ingester.store.bytes_in_memory(from.object.digest) {
             Some(bytes) => bytes,
-            None => Arc::new(self.ingester.peers.read_part(from, 0..from.object.bytes).await?),
+            None => {
+                let read = self.ingester.peers.read_part(from, 0..from.object.bytes);
+                Arc::new(self.doing(Activity::Fetching, from.object.bytes, read).await?)
+            }
         })
     }
 
     async fn fetch_many(&self, objects: &[Located]) -> Result<Vec<Buffer>, Failure> {
-        self.ingester.peers.fetch_many(objects).await
+        let bytes = objects.iter().map(|it| it.object.bytes).sum();
+        self.doing(Activity::Fetching, bytes, self.ingester.peers.fetch_many(objects)).await
     }
 
     async fn fetch_schedule(&self, schedule: &Located) -> Result<Schedule, Failure> {
@@ -308,9 +323,10 @@ impl StepContext<'_> {
     ) -> Result<Arc<Gathered>, Failure> {
         let reader = SourceReader::new(self.ingester, self.token, sources, &self.stalls.reports);
         let reader = reader.having(self.take_prefetched(sources, sections.clone()).await);
-        let indexes = reader.indexes(sections).await?;
+        let indexes = self.doing(Activity::Gathering, 0, reader.indexes(sections)).await?;
         self.reserve(indexes.memory_bytes() + other_bytes(&indexes))?;
-        reader.gather(indexes, turns).await.map(Arc::new)
+        let bytes = indexes.section_bytes().sum();
+        self.doing(Activity::Gathering, bytes, reader.gather(indexes, turns)).await.map(Arc::new)
     }
 
     /// Copies what the node has prefetched of these sections, so that it can be evicted while the step runs.
@@ -331,7 +347,11 @@ impl StepContext<'_> {
     }
 
     /// Saves an object that the step has made. A scratch copy on this node stays in memory if it can.
-    async fn save(&self, mut bytes: Vec<u8>, to: &Destination) -> Result<Object, Failure> {
+    async fn save(&self, bytes: Vec<u8>, to: &Destination) -> Result<Object, Failure> {
+        self.doing(Activity::Saving, bytes.len() as u64, self.keep_or_save(bytes, to)).await
+    }
+
+    async fn keep_or_save(&self, mut bytes: Vec<u8>, to: &Destination) -> Result<Object, Failure> {
         let Ingester { memory, store, peers, .. } = self.ingester;
         let is_for_this_node = to.candidates.first().is_some_and(|it| peers.is_this_node(it));
         let may_stay = is_for_this_node && to.durability == Durability::Scratch;
@@ -357,7 +377,9 @@ impl StepContext<'_> {
 
     /// Saves a block that the step has made.
     async fn save_block(&self, block: Buffer, to: &Destination) -> Result<Object, Failure> {
-        self.ingester.peers.save(Arc::new(block), to, self.token).await
+        let bytes = block.len() as u64;
+        let save = self.ingester.peers.save(Arc::new(block), to, self.token);
+        self.doing(Activity::Saving, bytes, save).await
     }
 
     /// Saves an example block that this node will soon index, and keeps it for that if there is memory to spare.
@@ -371,7 +393,8 @@ impl StepContext<'_> {
             return self.save_block(block.into_buffer(), to).await;
         };
         let built = Arc::new(BuiltBlock { block, _permit });
-        let object = peers.save_with(built.clone(), to, self.token, Writer::write_uncached).await?;
+        let save = peers.save_with(built.clone(), to, self.token, Writer::write_uncached);
+        let object = self.doing(Activity::Saving, built.len() as u64, save).await?;
         Arc::into_inner(built).into_iter().for_each(|it| memory.keep_built(object.digest, it));
         Ok(object)
     }

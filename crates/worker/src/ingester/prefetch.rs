@@ -7,7 +7,7 @@ use rotamax_base::Digest;
 use rotamax_ingest::sections::{index_range, read_offsets};
 use rotamax_wire::{Failure, Peer, Prefetch};
 
-use super::{StepContext, prefetched::Prefetched};
+use super::{StepContext, prefetched::Prefetched, time_spent::Activity};
 use crate::peer_client::staggered;
 
 /// A band is fetched in up to this many parts, each of which is freed as soon as steps have read it.
@@ -61,6 +61,7 @@ async fn fetch_band(
         let permit = memory.cache_permit(Prefetched::memory_bytes(&part))?;
         let ranges = part.iter().map(|&(source, own)| (source, own[0]..own[end - start]));
         let bytes = peers.read_ranges(peer, ranges.collect()).await.ok()?;
+        cx.spent.add_bytes(Activity::Gathering, bytes.len() as u64);
         let sections = band.start + start as u32..band.start + end as u32;
         let prefetched = Prefetched::new(sections, bytes, &part);
         cx.ingester.notes.keep_prefetched(memory.evictable(prefetched, permit));

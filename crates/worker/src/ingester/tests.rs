@@ -36,6 +36,7 @@ async fn gather(
     let stalls = StallReports { token: token(1), reports: unread() };
     let (cx, sources) = (
         StepContext {
+            spent: TimeSpent::default(),
             ingester,
             token: token(1),
             permit,
