@@ -11,6 +11,7 @@ mod footprint;
 mod homes;
 mod ingest;
 mod lack;
+mod lanes;
 mod messages;
 mod metadata;
 mod needs;
@@ -34,6 +35,7 @@ pub use footprint::{
 };
 pub use homes::AtHome;
 pub use ingest::{IngestScale, STATS_MEMORY_FACTOR, assembling_bytes, usual_section_bytes};
+pub use lanes::in_lanes;
 pub use messages::check_messages;
 pub use metadata::{
     MAX_MERGES_PER_REPLICA, Metadata, Overhead, SHORT_LIST_BLOCKS, ample_copies, list_bytes,

@@ -21,7 +21,8 @@ use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 use rotamax_wire::{BlockRun, Workload};
 
 use crate::{
-    Candidate, Footprint, Problem, estimated_workload, footprint::slice_budget_bytes, lap_cost,
+    Candidate, Footprint, Problem, estimated_workload, footprint::slice_budget_bytes, in_lanes,
+    lap_cost,
 };
 
 /// Placements are compared by their time multiplied by this power of their nodes. So twice the nodes
@@ -302,10 +303,12 @@ impl<'a> Problem<'a> {
 
         let empty = Vec::from_iter(nodes.iter().map(|it| Candidate { held: None, ..it.clone() }));
         let options_with = |count: usize, chain: Chain| {
-            // The nodes stay in the order of what they hold, or else in the caller's, unless only the
+            // The nodes stay in the order of what they hold, or else go in lanes, unless only the
             // largest first will hold the data.
-            let mut in_order = preferred[..count].to_vec();
-            in_order.sort_unstable_by_key(|&it| (nodes[it].held.map(BlockRun::first), it));
+            let mut chosen = preferred[..count].to_vec();
+            chosen.sort_unstable();
+            let mut in_order = in_lanes(&chosen, |&it| nodes[it].machine.ok_or(it));
+            in_order.sort_by_key(|&it| nodes[it].held.map(BlockRun::first));
             let runs = self.lay_out(&in_order, chain, nodes);
             let runs = runs.or_else(|| self.lay_out(&usable[..count], chain, nodes))?;
             let priced = |runs, risk: f64| {

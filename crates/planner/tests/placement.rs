@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rotamax_algorithm::{Config, Layout, Shape};
-use rotamax_planner::{AtHome, Candidate, Footprint, Placement, Problem, Throughput};
+use rotamax_planner::{AtHome, Candidate, Footprint, Placement, Problem, Throughput, in_lanes};
 use rotamax_wire::BlockRun;
 
 /// The standard workload `many`.
@@ -176,6 +176,38 @@ fn a_new_node_takes_the_run_of_an_absent_home() {
 }
 
 #[test]
-fn the_plain_cut_is_made_if_no_home_is_absent_or_if_both_of_some_blocks_are() {
-    assert!(whole_without(&[], 0).1.is_none() && whole_without(&[40, 41], 0).1.is_none());
+fn the_plain_cut_is_made_if_both_homes_of_some_blocks_are_absent() {
+    assert!(whole_without(&[40, 41], 0).1.is_none());
+}
+
+/// The standard workload `listings`, on 255 nodes of 64 machines that take turns as on the hash ring.
+fn listings_on_shared_machines() -> (Footprint, Vec<Candidate>) {
+    let shape = Shape::new(400_000_000, 6_800_000_000, 16_000_000, 80_000);
+    let mut nodes = nodes(255, 1 << 30);
+    for (place, node) in nodes.iter_mut().enumerate() {
+        node.machine = Some(place / 16 * 4 + place % 4);
+        node.throughput = node.throughput.on_machine_of(4);
+    }
+    (Footprint::estimated(Arc::new(Layout::estimate(&Config::default(), shape))), nodes)
+}
+
+#[test]
+fn most_hops_stay_on_their_machine_and_no_machine_has_both_replicas_of_a_slice() {
+    let (footprint, nodes) = listings_on_shared_machines();
+    let runs = Problem::new(&footprint, 2, 3, Some(2)).place(&nodes).expect("it fits").runs;
+    let pairs = runs.iter().flat_map(|a| runs.iter().map(move |b| (a, b)));
+    let together = pairs.filter(|(a, b)| a.0 != b.0 && nodes[a.0].machine == nodes[b.0].machine);
+    assert!(together.clone().all(|(a, b)| a.1.overlap(b.1) == 0));
+    assert!(10 * together.filter(|(a, b)| a.1.end() == b.1.first()).count() > 7 * runs.len());
+}
+
+#[test]
+fn every_home_trains_on_what_it_has_indexed_though_fewer_nodes_would_be_nearly_as_quick() {
+    let (footprint, nodes) = listings_on_shared_machines();
+    let homes = in_lanes(&Vec::from_iter(0..nodes.len()), |&it| nodes[it].machine);
+    let problem = Problem::new(&footprint, 2, 3, None);
+    let plain = problem.place(&nodes[..194]).expect("it fits");
+    let at_home = problem.at_home(&nodes, &Vec::from_iter(homes.into_iter().map(Some)), &plain);
+    let placement = at_home.expect("it is the better").placement;
+    assert_eq!((placement.nodes(), placement.load_seconds), (255, 0.0));
 }

@@ -1,13 +1,14 @@
 //! Decides which node assembles and stores each example block, and each page of the catalogue.
 //!
-//! Each node is the *home* of one run of consecutive example blocks, and the next home on the hash
-//! ring has their second copies. A slice is such a run too, so a node can load its slices from its
+//! Each node is the *home* of one run of consecutive example blocks, and the next home
+//! has their second copies. A slice is such a run too, so a node can load its slices from its
 //! own disk.
 
 use std::{collections::BTreeSet, ops::Range};
 
 use rotamax_algorithm::Shape;
 use rotamax_ingest::Run;
+use rotamax_planner::in_lanes;
 use rotamax_wire::{Destination, NodeName};
 
 use super::{Context, parsing::most_laggards};
@@ -19,7 +20,7 @@ const TIMEOUTS_UNTIL_PLACED: u32 = 4;
 /// The homes of one data set's sections, which are its example blocks and then its pages, and the
 /// sections that each home still has to assemble.
 pub(super) struct Homes {
-    /// In the order of the hash ring.
+    /// In the order in which training lays its slices out.
     nodes: Vec<NodeName>,
     laggards: Vec<NodeName>,
     example_blocks: usize,
@@ -41,6 +42,7 @@ impl Homes {
         laggards.truncate(most_laggards(members.up_count()).min(spare_nodes));
         nodes.retain(|node| !laggards.contains(node));
         nodes.extend(nodes.is_empty().then(|| members.leader().clone()));
+        let nodes = in_lanes(&nodes, |it| &members[it].spec.host);
         let pages = Run::first_sample_section(shape) - shape.example_blocks;
         Self { laggards, ..Self::of_nodes(nodes, shape.example_blocks as usize, pages as usize) }
     }

@@ -1,15 +1,14 @@
 //! The hash ring: a circular order of the nodes that is unrelated to their names.
 //!
-//! Neighbours on the ring keep copies of the same objects and replicas of the same slices, so they should be on
-//! different machines, and in different zones. But a lap goes from a node to one a few places on, and uses no link if that is on the same
-//! machine. So a few machines take turns, until each has given all its nodes: `a0 b0 c0 d0 a1 b1 c1 d1 e0 f0 ...`.
+//! Neighbours on the ring keep copies of the same objects, so they should be on different machines, and in
+//! different zones. Few pairs of machines should hold the only copies of anything. So a few machines take turns, until each has given all its nodes: `a0 b0 c0 d0 a1 b1 c1 d1 e0 f0 ...`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rotamax_base::Digest;
 use rotamax_wire::{NodeName, NodeSpec};
 
-/// With this many replicas of each slice, or a multiple of it, most hops stay on their machine.
+/// A node's next few neighbours are then all on different machines.
 const MACHINES_IN_TURN: usize = 4;
 
 /// The nodes that are up, in the order of the ring.

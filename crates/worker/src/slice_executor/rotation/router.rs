@@ -173,9 +173,12 @@ impl Router {
         self.slow_hand_offs = if is_slow { self.slow_hand_offs.saturating_add(1) } else { 0 };
     }
 
-    /// How the class blocks that leave this node should be written.
+    /// How the class blocks that leave this node should be written. If most stay on its machine, only a busy
+    /// processor can make their hand-offs slow.
     pub fn coding(&self) -> SnapshotCoding {
-        match self.slow_hand_offs < SLOW_HAND_OFFS {
+        let reach = self.longest_reach();
+        let stays = |it: &Link| it.successor.is_local && f64::from(it.successor.reach) == reach;
+        match self.slow_hand_offs < SLOW_HAND_OFFS || self.links.iter().any(stays) {
             true => SnapshotCoding::Quick,
             false => SnapshotCoding::Small,
         }
