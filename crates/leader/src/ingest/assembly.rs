@@ -112,8 +112,9 @@ pub(super) struct Assembly {
     example_blocks: u32,
     /// The example blocks with their numbers, in the order in which they were assembled.
     arrivals: Vec<(u32, Object)>,
-    /// How many of the sections lack their output.
+    /// How many of the sections lack their output, and are not [skipped](Self::skip_all_but).
     missing: usize,
+    skipped: Vec<u32>,
     /// How many this leader's own steps have assembled.
     made: usize,
     /// The count of lost copies when they were last looked for.
@@ -147,6 +148,7 @@ impl Assembly {
             example_blocks: shape.example_blocks,
             arrivals: Vec::new(),
             missing: sections as usize,
+            skipped: Vec::new(),
             made: 0,
             losses: cluster.replicas.losses(),
             assembles_singly: false,
@@ -155,7 +157,23 @@ impl Assembly {
 
     /// Whether every section has been assembled, and no mirror is left.
     pub fn is_complete(&self) -> bool {
-        self.missing == 0 && self.mirrors.is_empty()
+        self.missing == 0 && self.mirrors.is_empty() && self.skipped.is_empty()
+    }
+
+    /// Starts no step for any section but these, until it is told to [skip nothing](Self::skip_nothing).
+    pub fn skip_all_but(&mut self, sections: &BTreeSet<u32>) {
+        let others = (0..self.assembled.len() as u32).filter(|it| !sections.contains(it));
+        self.skipped = others.filter(|&it| !self.homes.take(it..it + 1).is_empty()).collect();
+        self.missing -= self.skipped.len();
+    }
+
+    pub fn is_skipping(&self) -> bool {
+        !self.skipped.is_empty()
+    }
+
+    pub fn skip_nothing(&mut self) {
+        self.missing += self.skipped.len();
+        self.skipped.drain(..).for_each(|it| self.homes.want(it));
     }
 
     /// Call it if runs have been lost. They are not worth making again for mirrors alone.

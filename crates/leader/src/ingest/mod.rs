@@ -33,6 +33,7 @@ mod homes;
 mod inherit;
 mod input;
 mod listing;
+mod mending;
 mod mirrors;
 mod order;
 mod parsing;
@@ -276,10 +277,11 @@ impl Ingest {
         self.pipeline()?.numbered().map(|(_, report)| report)
     }
 
-    /// A second reading, for a job that has lost stored rows. See [`StepScheduler::awaits_files`].
-    pub fn again() -> Self {
+    /// A second reading, for a job that has lost part of this data. See [`StepScheduler::awaits_files`].
+    pub fn again(data: Option<&DataRecord>) -> Self {
         let mut ingest = Self::new();
         ingest.steps.awaits_files = false;
+        ingest.steps.data_to_mend = data.cloned().map(Box::new);
         ingest
     }
 

@@ -21,6 +21,7 @@ use super::{
     backlog::{Backlog, Standing},
     counting::Counting,
     exchange::{Exchange, Unit},
+    mending::Mending,
     order::ClassOrdering,
     parsing::{Parsing, Product},
     plan::digest_of,
@@ -66,6 +67,7 @@ pub(super) struct Shuffle {
     prefetching: Option<Prefetching>,
     assembly: Assembly,
     ordering: ClassOrdering,
+    mending: Mending,
 }
 
 /// The steps that scatter, and what their runs are for.
@@ -111,6 +113,7 @@ impl Shuffle {
             prefetching: Some(Prefetching::default()),
             assembly: Assembly::new(cluster, data.shape, spare_nodes),
             ordering: ClassOrdering::default(),
+            mending: Mending::default(),
         }
     }
 
@@ -211,6 +214,7 @@ impl Shuffle {
         (parsing, counting): (&mut Parsing, &mut Counting),
         data: &NumberedData,
     ) -> Result<Option<Shuffled>> {
+        self.mending.advance(cx, &mut self.assembly, &mut self.runs);
         cx.ended.extend(self.assembly.is_complete().then_some(IngestPhase::Assemble));
         cx.ended.extend(self.ordering.order().map(|_| IngestPhase::Order));
         if let Some((assembled, order)) = self.assembly.result().zip(self.ordering.order()) {
@@ -241,7 +245,9 @@ impl Shuffle {
                 will_index: Preloading::is_worthwhile(cx.cluster, data.shape),
             };
             // The order's last step runs on one node, so its first steps must start before the rest.
-            self.ordering.start_steps(cx, runs);
+            if !self.assembly.is_skipping() {
+                self.ordering.start_steps(cx, runs);
+            }
             self.assembly.start_steps(cx, runs);
             if self.ordering.order().is_some() {
                 self.assembly.give_up_idle_mirrors();

@@ -68,7 +68,7 @@ impl Job {
     /// The job's laps go on. Returns whether it did.
     pub fn restart_refused_reading(&mut self) -> bool {
         let reading = self.work.rebuilding.data.as_mut().filter(|it| it.ingest.is_refused_disk());
-        reading.map(|it| it.ingest = Ingest::again()).is_some()
+        reading.map(|it| it.ingest = Ingest::again(self.data.as_ref())).is_some()
     }
 
     /// Whether it has no work under way that it could save, however much disk it had.

@@ -562,7 +562,9 @@ impl Job {
             desired.backups.extend(self.scheduled_objects());
             desired.backups.extend(self.parent.iter().flat_map(ParentRecord::objects));
             desired.backups.extend(self.committed_epochs.plan_backup(cluster));
-            desired.backups.extend(self.data.iter().flat_map(|data| &data.catalogue));
+            if let Some(data) = &self.data {
+                desired.backups.extend(data.catalogue.iter().chain([&data.stats, &data.order]));
+            }
         }
     }
 

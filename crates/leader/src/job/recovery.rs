@@ -396,7 +396,7 @@ impl Job {
         if self.work.rebuilding.data.is_none() && self.reading_attempts.is_due(cluster.now) {
             let submission = Submission { source: source.clone(), ..self.submission.clone() };
             self.work.rebuilding.data =
-                Some(Box::new(Reading { ingest: Ingest::again(), submission }));
+                Some(Box::new(Reading { ingest: Ingest::again(Some(data)), submission }));
             self.reading_attempts.begin(cluster.now);
         }
         error

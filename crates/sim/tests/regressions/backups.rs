@@ -84,7 +84,8 @@ fn the_store_keeps_only_the_last_weights_and_nothing_of_a_deleted_job() {
         assert_finishes(&cluster, job).await;
         let records = records(job).unwrap();
         let normalizers = records.normalizers.values().flatten().map(|it| it.object.digest);
-        let others = records.data.unwrap().catalogue.len() + 1;
+        // The schedule, the statistics and the order of the classes.
+        let others = records.data.unwrap().catalogue.len() + 3;
         let needed = 12 + BTreeSet::from_iter(normalizers).len() + others;
         eventually("the old epochs are removed", async || stored() == needed).await;
         cluster.delete(job).await.unwrap();

@@ -6,7 +6,7 @@ use rotamax_base::{Error, ErrorKind};
 use rotamax_sim::{Trigger, count_of, sleep};
 use rotamax_wire::{Durability, JobState, Pin};
 
-use crate::*;
+use crate::{ingest::steps, *};
 
 fn a_block_of(job: JobId) -> Digest {
     records(job).unwrap().blocks(counter(job)).next().unwrap().object.digest
@@ -208,5 +208,26 @@ fn a_catalogue_that_is_lost_while_every_node_assembles_is_made_again() {
         Trigger::FirstCopy.wait().await;
         saved.into_iter().for_each(damage_every_copy);
         assert_finishes(&cluster, job).await;
+    });
+}
+
+#[test]
+fn a_second_reading_assembles_only_the_lost_block() {
+    on_many_seeds(|| async {
+        let cluster = Cluster::start(NodePlan::large(4)).await;
+        let job = JobPlan::default().prepare();
+        let job = cluster.submit_with(&job, Some(cluster.share(&job)), None).await.unwrap();
+        assert_finishes(&cluster, job).await;
+        cluster.settle().await;
+        let (block, counts) =
+            (an_example_block_of(job), || ["Assemble", "OrderClasses"].map(steps));
+        let [assembled, ordered] = counts();
+        // No node may still have the block in memory.
+        cluster.nodes().into_iter().for_each(|node| cluster.crash(node));
+        damage_every_copy(block);
+        cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+        cluster.settle().await;
+        assert_eq!(disk::saved_copies(block).iter().filter(|it| !it.damaged).count(), 2);
+        assert_eq!(counts(), [assembled + 1, ordered]);
     });
 }

@@ -11,6 +11,7 @@ use std::{cell::RefCell, ops::Range};
 use rotamax_base::{ErrorKind, JobScope, Result, Variant};
 use rotamax_wire::{
     Destination, Durability, Ingest, IngestStep, NodeName, Object, Receipt, StepName,
+    record::DataRecord,
 };
 
 pub(crate) use self::blocked::BlockedStep;
@@ -53,6 +54,8 @@ pub(super) struct StepScheduler {
     /// Whether files that are out of sight are waited for, for as long as an outage can explain that. A second
     /// reading does not wait, because its files may have been deleted, and it is tried again later.
     pub awaits_files: bool,
+    /// The data set that a second reading is to give again.
+    pub data_to_mend: Option<Box<DataRecord>>,
     readers: ReaderSet,
     late: LateSteps,
     /// See [`Self::take_output_faults`].
@@ -118,6 +121,7 @@ impl StepScheduler {
             faults: Faults::new(is_admitted),
             reading: 0,
             awaits_files: true,
+            data_to_mend: None,
             readers: ReaderSet::default(),
             late: LateSteps::default(),
             output_faults: Vec::new(),
