@@ -97,6 +97,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [records.md](records.md) | The jobs' records in etcd are bounded, because every new leader must read all of them. |
 | [records-in-a-store.md](records-in-a-store.md) | The records are a log of conditional creates in a bucket, and `rotamax run` needs no etcd and no authority. |
 | [crowd-on-machines.md](crowd-on-machines.md) | The brief's job on 1,024 nodes, and why the leader limits the readers of a bucket. |
+| [speed-of-a-run.md](speed-of-a-run.md) | Where the time of the main job goes, before and after the work on speed, and what stands in the way. |
 | [crowds.md](crowds.md) | A thousand nodes spare their state: the leader calls them and tells them the keys, and stays while the state is slow for all. |
 | [empty-states.md](empty-states.md) | An empty state elects nobody on one machine's word, and a gap in the log is damage like any other. |
 | [kubernetes.md](kubernetes.md) | One Job runs a retrain. It is complete when any pod has succeeded, and a hung pod is found through a port of its own. |
