@@ -11,7 +11,7 @@ use std::{
 use rotamax_base::{Digest, Error, ErrorKind, Result, address::is_address};
 use rotamax_model::{ModelWriter, SavedBlocks};
 use rotamax_server::RunningNode;
-use rotamax_sources::{Part, Survey, any_file, list_training_parts, note_if_unmounted};
+use rotamax_sources::{Part, Survey, any_file, identify_training_files, note_if_unmounted};
 use rotamax_wire::PinnedFiles;
 use serde::{Deserialize, Serialize};
 
@@ -62,7 +62,7 @@ impl Inputs {
     pub fn view(&self, order: &Order) -> Result<View> {
         let ((input, names), mut options) = (self.files.wanted(), order.job.options.clone());
         options.table_versions = input.table_versions.clone();
-        let parts = list_training_parts(&order.data, &options)?;
+        let parts = identify_training_files(&order.data, &options)?;
         let is_pinned = |part: &Part| names.is_none_or(|it| it.contains(&part.name));
         let pinned = Survey::of(parts.iter().filter(|it| is_pinned(it)));
         let matches =
@@ -89,7 +89,7 @@ impl Inputs {
 }
 
 pub(crate) fn list_files(order: &Order) -> Result<Vec<Part>> {
-    let parts = list_training_parts(&order.data, &order.job.options);
+    let parts = identify_training_files(&order.data, &order.job.options);
     parts.map_err(|it| doubting_mounts(it, &order.data))
 }
 

@@ -46,9 +46,9 @@ pub use read::{
     mounts::note_if_unmounted,
     named_files::table_around,
     part::{
-        Cutting, Part, cut_pieces, list_held_out_parts, list_parts, list_parts_in_turn,
-        list_parts_with, list_training_parts, share_format, shared_table_versions,
-        table_versions_at,
+        Cutting, Part, cut_pieces, identify_training_files, list_held_out_parts, list_parts,
+        list_parts_in_turn, list_parts_with, list_training_parts, share_format,
+        shared_table_versions, table_versions_at,
     },
     partition_values::PartitionValues,
     piece::{Piece, number_lines, queue_pieces},

@@ -37,6 +37,8 @@ const MOST_UNPACKING_BYTES: u64 = 8 << 20;
 const HASHING_BYTES: usize = 256 << 10;
 /// This many files are described side by side.
 const FILES_AT_ONCE: usize = 256;
+/// A listing that needs no formats looks into this many objects.
+const OBJECTS_TRIED: usize = 16;
 /// Among many objects, one that is smaller than this is not cut, so its start need not be fetched to see whether
 /// it can be.
 const SMALL_OBJECT_BYTES: u64 = 1 << 20;
@@ -146,6 +148,17 @@ pub fn list_parts(paths: &[impl AsRef<Path>]) -> Result<Vec<Part>> {
 /// add the file of the labels' names.
 pub fn list_training_parts(paths: &[impl AsRef<Path>], options: &ReadOptions) -> Result<Vec<Part>> {
     let (paths, search) = training_search(paths, options);
+    list_parts_with(&paths, &search)
+}
+
+/// Like [`list_training_parts`], for a caller that needs only the files' names, sizes and versions. It looks into only
+/// the first few objects, to see that they can be read. So the parts must not be cut or parsed.
+pub fn identify_training_files(
+    paths: &[impl AsRef<Path>],
+    options: &ReadOptions,
+) -> Result<Vec<Part>> {
+    let (paths, mut search) = training_search(paths, options);
+    search.needs_formats = false;
     list_parts_with(&paths, &search)
 }
 
@@ -304,7 +317,10 @@ fn sorted_parts(entries: impl Iterator<Item = Entry>, search: &Search) -> Result
         return Err(Error::bad_input("the file is given twice").at(&twins[1].1.name));
     }
     let mut parts = describe_all(entries.into_iter().map(|(_, entry)| entry), search)?;
-    look_into_compressed(&mut parts, access)?;
+    look_into_compressed(
+        if search.needs_formats { &mut parts } else { first_few(&mut parts) },
+        access,
+    )?;
     share_format(&mut parts);
     if search.rules.reads_contents {
         search.hold_item(HASHING_BYTES)?;
@@ -315,6 +331,11 @@ fn sorted_parts(entries: impl Iterator<Item = Entry>, search: &Search) -> Result
         search.release_item(HASHING_BYTES);
     }
     Ok(parts)
+}
+
+fn first_few(parts: &mut [Part]) -> &mut [Part] {
+    let count = parts.len().min(OBJECTS_TRIED);
+    &mut parts[..count]
 }
 
 /// Describes the files a few at a time, so that the columns which they lack are counted as they come.
@@ -331,12 +352,18 @@ fn describe_all(
         if has_footers {
             search.hold_item(MOST_FOOTER_BYTES)?;
         }
-        let is_looked_at = |it: &Entry| is_start_needed(it, has_many, has_format);
-        let queued = next.iter().map(|it| first_read(it, is_looked_at(it)));
+        let is_looked_at = |(number, it): (usize, &Entry)| {
+            let is_plain_object = matches!(it.kind, Kind::Object(_)) && it.table.is_none();
+            is_start_needed(it, has_many, has_format)
+                && (search.needs_formats || number < OBJECTS_TRIED || !is_plain_object)
+        };
+        let looks = Vec::from_iter((parts.len()..).zip(&next).map(is_looked_at));
+        let queued =
+            next.iter().zip(&looks).map(|(it, &is_looked_at)| first_read(it, is_looked_at));
         let turns = Turn::of_each(queued.collect(), &search.ahead);
         let has_objects = next.iter().any(|it| matches!(it.kind, Kind::Object(_)));
-        let next = Vec::from_iter(next.into_iter().zip(turns));
-        let describe = |(entry, turn)| describe(is_looked_at(&entry), entry, &turn, access);
+        let next = Vec::from_iter(looks.into_iter().zip(next).zip(turns));
+        let describe = |((is_looked_at, entry), turn)| describe(is_looked_at, entry, &turn, access);
         // Use threads only if the caller is in a rayon pool. A node has none, and has no memory for the
         // stacks of one. Objects need none, because they are fetched ahead.
         let described: Vec<_> = match rayon::current_thread_index().filter(|_| !has_objects) {

@@ -119,7 +119,8 @@ impl Piece {
                 true => (if self.as_table { LINE_BYTES } else { 0 }, table::BYTES_AROUND_A_CUT),
                 false => (0, [1, LINE_BYTES]),
             };
-            object.plan(|window| extents::of_text(&(start..end), looks, object.bytes(), window));
+            let (bytes, in_order) = (object.bytes(), object.joins_extents());
+            object.plan(|window| extents::of_text(&(start..end), looks, bytes, (window, in_order)));
             object.begin();
         }
     }

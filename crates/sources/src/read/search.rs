@@ -50,6 +50,8 @@ pub struct Search<'a> {
     pub(super) rules: ListingRules,
     pub(super) access: FileAccess<'a>,
     pub(super) ahead: ReadAhead,
+    /// See [`crate::identify_training_files`].
+    pub(super) needs_formats: bool,
     is_wanted: &'a dyn Fn(&str) -> bool,
     reserve: &'a dyn Fn(u64) -> Result<()>,
     most_sent_bytes: u64,
@@ -87,6 +89,7 @@ impl<'a> Search<'a> {
             rules,
             access: &any_file,
             ahead: ReadAhead::new(ReadAhead::READER_BYTES, 1),
+            needs_formats: true,
             is_wanted: &|_| true,
             reserve: &|_| Ok(()),
             most_sent_bytes: u64::MAX,

@@ -50,13 +50,14 @@ pub fn of_stream(range: Range<u64>, window_bytes: u64) -> impl Iterator<Item = P
     cut(range, usual_bytes(window_bytes)).map(|range| Planned { range, place: Some((0, 0)) })
 }
 
-/// The extents of a piece of text. Its reader first looks at the file's first `head_bytes`, and at these
-/// `margins` before and after each of its two cuts. Neighbouring pieces share a margin.
+/// The extents of a piece of text. Its reader also looks at the file's first `head_bytes`, and at these
+/// `margins` before and after each of its two cuts. Neighbouring pieces share a margin. So the last is
+/// wanted at once, while the neighbour has it, unless the extents must be `in_order` to share a request.
 pub fn of_text(
     piece: &Range<u64>,
     (head_bytes, margins): (u64, [u64; 2]),
     file_bytes: u64,
-    window_bytes: u64,
+    (window_bytes, in_order): (u64, bool),
 ) -> Vec<Planned> {
     let around = |cut: u64| cut.saturating_sub(margins[0])..file_bytes.min(cut + margins[1]);
     let head = 0..head_bytes.min(file_bytes);
@@ -65,8 +66,9 @@ pub fn of_text(
     let mut last = around(piece.end);
     last.start = last.start.max(first.end).min(last.end);
     let body = of_stream(first.end..last.start, window_bytes);
-    let looks = [head, first, last].into_iter().filter(|it| !it.is_empty());
-    looks.map(Planned::lasting).chain(body).collect()
+    let look = |range: Range<u64>| (!range.is_empty()).then(|| Planned::lasting(range));
+    let (early, late) = if in_order { (None, look(last)) } else { (look(last), None) };
+    [look(head), look(first), early].into_iter().flatten().chain(body).chain(late).collect()
 }
 
 /// The range that has the footer of most Parquet files, and the whole of a small one.
@@ -120,9 +122,11 @@ mod tests {
             start in prop_oneof![Just(0), 0..3_000_000_u64],
             length in 1..3_000_000_u64,
             rest in 0..900_000_u64,
+            in_order: bool,
         ) {
             let (piece, file_bytes) = (start..start + length, start + length + rest);
-            let extents = of_text(&piece, (0, [300_000, 400_000]), file_bytes, 1 << 20);
+            let extents = of_text(&piece, (0, [300_000, 400_000]), file_bytes, (1 << 20, in_order));
+            prop_assert!(!in_order || extents.is_sorted_by_key(|it| it.range.start));
             let wanted = start.saturating_sub(300_000)..file_bytes.min(piece.end + 400_000);
             prop_assert_eq!(covered(&extents), wanted);
         }

@@ -98,6 +98,11 @@ impl ObjectFile {
         self.version
     }
 
+    /// See [`ReadAhead::joins_extents`].
+    pub fn joins_extents(&self) -> bool {
+        self.ahead.as_ref().is_some_and(|(ahead, _)| ahead.joins_extents())
+    }
+
     /// Returns the object, for requests of the reader's own.
     pub fn object(&self) -> Result<&Object> {
         if let Some(object) = self.object.get() {
@@ -140,7 +145,8 @@ impl ObjectFile {
         let Some((ahead, name)) = &self.ahead else { return };
         let length = |it: &Planned| it.range.end - it.range.start;
         let mut claimed_bytes: u64 = plan.claims.values().map(|(it, _)| length(it)).sum();
-        let mut bytes = 0;
+        let (mut bytes, mut last_end, window_bytes) = (0, None, ahead.window_bytes());
+        let mut claimer = ahead.claimer(name);
         // A small column is still in its first extent when the large ones have passed many of theirs.
         let is_wanted = |it: &&Planned| {
             it.place
@@ -154,19 +160,26 @@ impl ObjectFile {
             let is_claimed = plan.claims.get(&range.start).is_some_and(|(claimed, claim)| {
                 claimed.range == range && claim.upgrade().is_some_and(|it| !it.fetch.has_failed())
             });
+            // A stream's next request waits until it can be long, and then goes beyond the window.
+            let follows = ahead.joins_extents() && last_end.replace(range.end) == Some(range.start);
+            let most_bytes = match follows && !is_claimed {
+                true if claimer.would_join(range.start) => window_bytes + window_bytes / 2,
+                true => window_bytes / 2,
+                false => window_bytes,
+            };
+            if bytes > most_bytes {
+                return;
+            }
             if !is_claimed {
                 // A reader that jumps between columns must leave room for the extents that it turns to.
-                if bytes > 0 && claimed_bytes >= 2 * ahead.window_bytes() {
+                if bytes > 0 && claimed_bytes >= 2 * window_bytes {
                     return;
                 }
                 claimed_bytes += length(planned);
-                let Some(claim) = ahead.claim(name, range.clone()) else { return };
+                let Some(claim) = claimer.claim(range.clone()) else { return };
                 plan.claims.insert(range.start, (planned.clone(), claim));
             }
             bytes += length(planned);
-            if bytes > ahead.window_bytes() {
-                return;
-            }
         }
     }
 

@@ -8,7 +8,10 @@ use std::{
 
 use tokio::sync::Semaphore;
 
-use crate::{FileVersion, read::cloud::Fetch};
+use crate::{
+    FileVersion,
+    read::cloud::{Fetch, RangeRequest},
+};
 
 /// A reader has at most this much on its way. At 50 ms a request, that brings about 200 MB a second.
 const MOST_WINDOW_BYTES: u64 = 16 << 20;
@@ -38,6 +41,8 @@ pub struct ReadAhead {
 struct Pool {
     window_bytes: u64,
     take_memory: Option<TakeMemory>,
+    /// See [`ReadAhead::joins_extents`].
+    joins_extents: bool,
     turns: Arc<Semaphore>,
     state: Mutex<State>,
 }
@@ -100,7 +105,7 @@ impl ReadAhead {
         Self::of(most_bytes, readers, None)
     }
 
-    /// Like [`Self::new`], but it takes only the memory that `take_memory` grants. That may call
+    /// Like [`Self::new`], for a node of a cluster. It takes only the memory that `take_memory` grants. That may call
     /// [`Self::give_back`].
     pub fn within(
         most_bytes: u64,
@@ -115,6 +120,7 @@ impl ReadAhead {
         let requests = (most_bytes / LIMIT_BYTES_FOR_A_REQUEST).clamp(1, MOST_REQUESTS);
         let pool = Pool {
             window_bytes: share.clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES),
+            joins_extents: take_memory.is_some(),
             take_memory,
             turns: Arc::new(Semaphore::new(requests as usize)),
             state: Mutex::new(State { most_bytes, ..State::default() }),
@@ -161,6 +167,12 @@ impl ReadAhead {
         self.pool.window_bytes
     }
 
+    /// Whether adjacent extents share a request. A request costs a store as much as several megabytes do, and a cluster
+    /// is bound by its store. A lone process is bound by its connections, so it uses many (journal/long-requests.md).
+    pub(super) fn joins_extents(&self) -> bool {
+        self.pool.joins_extents
+    }
+
     pub(super) fn name(&self, address: &str, version: FileVersion) -> ObjectName {
         ObjectName { job: self.job, address: address.into(), version }
     }
@@ -177,29 +189,64 @@ impl ReadAhead {
         sizes.insert(object, bytes);
     }
 
-    /// Begins to fetch an extent, unless that has been done. Returns `None` if there is no memory for it.
-    pub(super) fn claim(&self, object: &ObjectName, range: Range<u64>) -> Option<Claim> {
+    /// Prepares to claim extents of this object.
+    pub(super) fn claimer<'a>(&'a self, object: &'a ObjectName) -> Claimer<'a> {
+        Claimer { ahead: self, object, unsent: None }
+    }
+}
+
+/// Claims extents of one object. The last request is sent when this is dropped.
+pub(super) struct Claimer<'a> {
+    ahead: &'a ReadAhead,
+    object: &'a ObjectName,
+    unsent: Option<RangeRequest>,
+}
+
+impl Drop for Claimer<'_> {
+    fn drop(&mut self) {
+        self.send();
+    }
+}
+
+impl Claimer<'_> {
+    fn send(&mut self) {
+        // If it cannot be sent, its extents fail.
+        _ = self.unsent.take().map(|it| it.send(self.ahead.pool.turns.clone()));
+    }
+
+    /// Whether an extent that starts here would take no request of its own.
+    pub fn would_join(&self, start: u64) -> bool {
+        self.ahead.joins_extents() && self.unsent.as_ref().is_some_and(|it| it.end() == start)
+    }
+
+    /// Has an extent fetched, unless that has been done. Returns `None` if there is no memory for it.
+    pub fn claim(&mut self, range: Range<u64>) -> Option<Claim> {
+        let (ahead, object) = (self.ahead, self.object);
         let (bytes, name) = (memory_bytes(&range), (object.clone(), range.clone()));
         let usable = |state: &State| {
             state.extents.get(&name).filter(|it| !it.fetch.has_failed()).map(Arc::downgrade)
         };
-        if let Some(claim) = usable(&self.state()) {
+        if let Some(claim) = usable(&ahead.state()) {
             return Some(claim);
         }
         let _permit = loop {
-            match self.pool.take_memory.as_ref().map(|take| take(bytes)) {
-                Some(None) => self.free_unclaimed().then_some(())?,
+            match ahead.pool.take_memory.as_ref().map(|take| take(bytes)) {
+                Some(None) => ahead.free_unclaimed().then_some(())?,
                 permit => break permit.flatten(),
             }
         };
-        let mut state = self.state();
+        let mut state = ahead.state();
         if let Some(claim) = usable(&state) {
             return Some(claim);
         }
         while !state.extents.contains_key(&name) && state.held_bytes + bytes > state.most_bytes {
             state.evict(false)?;
         }
-        let fetch = Fetch::begin(&object.address, object.version, range, self.pool.turns.clone())?;
+        if !self.would_join(range.start) {
+            self.send();
+        }
+        let new = || RangeRequest::new(object.address.clone(), object.version, range.start);
+        let fetch = self.unsent.get_or_insert_with(new).extend_to(range.end);
         let extent = Arc::new(Extent { fetch, _permit });
         let claim = Arc::downgrade(&extent);
         if state.extents.insert(name.clone(), extent).is_none() {

@@ -22,7 +22,7 @@ mod upload;
 mod window;
 
 pub use self::{
-    fetch::Fetch,
+    fetch::{Fetch, RangeRequest},
     listing::{Listing, has_log, keys_starting, list, possible_tables},
     object::{FULL_REQUEST_BYTES, Object},
     pages::{Listed, Room},

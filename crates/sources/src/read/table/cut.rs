@@ -47,17 +47,16 @@ pub(crate) fn open_range(
     file: &OpenFile,
     range: Range<u64>,
 ) -> Result<Stream<'static>> {
-    let cutter = Cutter::new(piece, file).map_err(read_error)?;
+    let mut cutter = Cutter::new(piece, file).map_err(read_error)?;
     // A long line may span many pieces, which must not all read it to find that they are empty.
     if is_within_a_line(file, &range).map_err(read_error)? {
         return Ok(Box::new(Cursor::new(cutter.header)));
     }
     let start = cutter.cut_at(range.start).map_err(read_error)?;
-    let end = cutter.cut_at(range.end).map_err(read_error)?;
-    // The cuts are in order, unless the file is being written to.
-    let bytes = end.checked_sub(start).ok_or_else(|| read_error(shortened()))?;
-    let header = Cursor::new(if start > 0 { cutter.header } else { Vec::new() });
-    Ok(Box::new(header.chain(Exactly(file.stream_from(start).take(bytes)))))
+    let header = std::mem::take(&mut cutter.header);
+    let header = Cursor::new(if start > 0 { header } else { Vec::new() });
+    let records = file.stream_from(start).take(range.end.saturating_sub(start));
+    Ok(Box::new(header.chain(UpToACut { records, cutter: Some(cutter), start, end: range.end })))
 }
 
 /// Whether no line starts in `range`.
@@ -73,8 +72,8 @@ pub(crate) fn record_start(piece: &Piece, file: &OpenFile) -> io::Result<u64> {
 }
 
 /// Finds the starts of records in one file.
-struct Cutter<'a> {
-    file: &'a OpenFile,
+struct Cutter {
+    file: OpenFile,
     /// The file's first line, with a line feed. One that is too long for a header is cut short. A
     /// header of several lines is put on one.
     header: Vec<u8>,
@@ -99,11 +98,11 @@ impl Split {
     }
 }
 
-impl<'a> Cutter<'a> {
-    fn new(piece: &Piece, file: &'a OpenFile) -> io::Result<Self> {
+impl Cutter {
+    fn new(piece: &Piece, file: &OpenFile) -> io::Result<Self> {
         if !piece.as_table {
             let (header, splits) = (Vec::new(), vec![Split::TABS]);
-            return Ok(Self { file, header, header_size: (0, 0), splits });
+            return Ok(Self { file: file.clone(), header, header_size: (0, 0), splits });
         }
         let mut head = BufReader::new(file.stream_from(0).take(LONGEST_HEADER_BYTES as u64 + 1));
         let mut header = Vec::new();
@@ -137,7 +136,7 @@ impl<'a> Cutter<'a> {
         if splits.is_empty() {
             splits.push(Split::TABS);
         }
-        Ok(Self { file, header, header_size, splits })
+        Ok(Self { file: file.clone(), header, header_size, splits })
     }
 
     /// Returns the start of a record at or soon after `offset`. A greater offset never gives an
@@ -149,7 +148,7 @@ impl<'a> Cutter<'a> {
         let mut start = self.common_start(offset)?;
         for split in self.splits.iter().filter(|it| it.separator != b'\t') {
             // If a quote that follows could end a very long value, it is safer to cut after it.
-            let mut window = Window::new(self.file, start);
+            let mut window = Window::new(&self.file, start);
             if let Some(length) = proper_closing(window.peek()?, split.separator) {
                 start = self.common_start(start + length as u64)?;
             }
@@ -183,7 +182,7 @@ impl<'a> Cutter<'a> {
     fn agreed_start(&self, from: u64, offset: u64, split: Split) -> io::Result<Option<u64>> {
         let (header_lines, header_bytes) = self.header_size;
         let (from, lines) = if from < header_bytes.max(1) { (0, header_lines) } else { (from, 1) };
-        let mut window = Window::new(self.file, from);
+        let mut window = Window::new(&self.file, from);
         (0..lines).try_for_each(|_| window.take_line(split).map(drop))?;
         let last_candidate = window.position + if from > 0 { WINDOW_BYTES as u64 } else { 0 };
         // Where each reading starts its next record.
@@ -298,13 +297,26 @@ impl Window {
     }
 }
 
-/// A stream that fails if it ends before its limit.
-struct Exactly(io::Take<Stream<'static>>);
+/// Gives the bytes from `start` up to the cut at `end`, and fails if the file ends sooner. It looks for that cut only
+/// once it has come to `end`, so that an object's bytes are wanted in the order in which they arrive.
+struct UpToACut {
+    records: io::Take<Stream<'static>>,
+    /// It is gone once the cut is known.
+    cutter: Option<Cutter>,
+    start: u64,
+    end: u64,
+}
 
-impl Read for Exactly {
+impl Read for UpToACut {
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
-        match self.0.read(out)? {
-            0 if self.0.limit() > 0 && !out.is_empty() => Err(shortened()),
+        if let Some(cutter) = self.cutter.as_ref().filter(|_| self.records.limit() == 0) {
+            // The cuts are in order, unless the file is being written to.
+            let rest = cutter.cut_at(self.end)?.checked_sub(self.start.max(self.end));
+            self.records.set_limit(rest.ok_or_else(shortened)?);
+            self.cutter = None;
+        }
+        match self.records.read(out)? {
+            0 if self.records.limit() > 0 && !out.is_empty() => Err(shortened()),
             count => Ok(count),
         }
     }
