@@ -164,6 +164,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [model-store.md](model-store.md) | The store that knows the live model, and its log. |
 | [repeats-and-label-maps.md](repeats-and-label-maps.md) | How a store knows a repeated week, and what a renamed label means to the options that name it. |
 | [buckets.md](buckets.md) | Objects are fetched ahead into spare memory, and listings, models and answers move in parallel. |
+| [long-requests.md](long-requests.md) | A node fetches a piece with one request, objects are cut by their names, and a stuck reading is repeated. |
 | [backups.md](backups.md) | A run copies its committed epochs to its state, and new machines go on from there. |
 | [models-in-buckets.md](models-in-buckets.md) | How a model is replaced atomically in a bucket. |
 | [who-decides-a-run.md](who-decides-a-run.md) | Only the job's verdict ends a run, followers write its model, and they hear of it through their sessions. |

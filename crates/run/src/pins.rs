@@ -17,7 +17,7 @@ use std::{
     path::Path,
     sync::{Arc, Mutex},
     thread::sleep,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use rotamax_base::{Digest, Error, ErrorKind, Result};
@@ -31,7 +31,7 @@ use serde_json::Value;
 use crate::{
     Order, Trained,
     bulletin::random,
-    decisions::{Presence, wait_to_begin},
+    decisions::{Presence, TurnToBegin},
     inputs::{Inputs, Parent, doubting_mounts, list_files},
 };
 
@@ -87,11 +87,10 @@ impl PinnedRun {
         begin: impl Fn() -> Result<ReadOptions>,
     ) -> Result<Self> {
         let (file, options) = (state.location().join(JOB), order.as_given());
-        let mut stored = patiently(|| file.read())?;
+        let (asked_at, mut stored) = (Instant::now(), patiently(|| file.read())?);
         let was_new = stored.is_none();
         if was_new && file.local_path().is_none() {
-            sleep(wait_to_begin(nodes, random()));
-            stored = patiently(|| file.read())?;
+            stored = await_job(&file, nodes, asked_at.elapsed())?;
         }
         let stored = stored.map_or_else(|| pin_job(&state, &order, begin), Ok)?;
         let pinned: PinnedJob = parse(&state, JOB, &stored)?;
@@ -281,6 +280,20 @@ impl PinnedRun {
         }
         self.read(name)?.map_or_else(|| self.pin(&self.own_name(name), stored.value), Ok)
     }
+}
+
+/// Returns the job once another machine has pinned it, or `None` when it is this one's turn.
+fn await_job(file: &Location, nodes: u32, mut last_look: Duration) -> Result<Option<Vec<u8>>> {
+    let (turn, began) = (TurnToBegin::new(nodes, random()), Instant::now());
+    while let Some(pause) = turn.pause(began.elapsed(), last_look, random()) {
+        sleep(pause);
+        let asked_at = Instant::now();
+        if let Some(job) = patiently(|| file.read())? {
+            return Ok(Some(job));
+        }
+        last_look = asked_at.elapsed();
+    }
+    Ok(None)
 }
 
 /// Writes the job of a state that had none, and returns the one that it then has.

@@ -661,6 +661,7 @@ fn measure(
             summary,
             was_touched: false,
             was_store_slow: false,
+            store_wait: Default::default(),
             limits: None,
         })
     };

@@ -168,6 +168,8 @@ pub struct Parsed {
     pub was_touched: bool,
     /// Whether buckets answered the node late, or failed, while it read the piece.
     pub was_store_slow: bool,
+    /// How long its parser has waited for them.
+    pub store_wait: std::time::Duration,
     /// It is given with [`Keep::Nothing`].
     pub limits: Option<Box<PieceLimits>>,
 }

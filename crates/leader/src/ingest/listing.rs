@@ -75,6 +75,8 @@ pub(super) struct Listing {
     pub in_turn: bool,
     /// See [`ListingRules::reads_contents`].
     pub reads_contents: bool,
+    /// See [`ListingRules::trusts_names`].
+    trusts_names: bool,
     /// It is set once shared files have been listed, unless they are all in S3.
     pub readers: Option<Box<Readers>>,
     /// Whether the nodes remember their own files for later leaders.
@@ -135,9 +137,9 @@ fn note_places(cx: &mut Context) {
 }
 
 impl Listing {
-    /// A listing that later leaders can repeat even if machines have left with their files.
-    pub fn with_receipts() -> Self {
-        Self { has_receipts: true, ..Self::default() }
+    /// A listing of rows to train on. Later leaders can repeat it even if machines have left with their files.
+    pub fn for_parsing() -> Self {
+        Self { has_receipts: true, trusts_names: true, ..Self::default() }
     }
 
     /// Makes it look for the files with which the job was admitted.
@@ -237,6 +239,7 @@ impl Listing {
             rules: ListingRules {
                 in_turn: self.in_turn && matches!(source, Source::Shared(_)),
                 reads_contents: self.reads_contents,
+                trusts_names: self.trusts_names && matches!(source, Source::Shared(_)),
                 may_lack_paths: matches!(source, Source::Local { .. }),
                 table_version: cx.submission.options.table_version,
                 table_versions: self.table_versions(cx),

@@ -167,7 +167,7 @@ impl Ingest {
     pub fn new() -> Self {
         Self {
             steps: StepScheduler::new(false),
-            state: State::Listing(Box::new(Listing::with_receipts())),
+            state: State::Listing(Box::new(Listing::for_parsing())),
             listed: None,
             list_permit: None,
             replacements: Box::default(),

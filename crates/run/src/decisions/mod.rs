@@ -11,7 +11,7 @@ mod views;
 pub use self::{
     job::{Call, Course, Following, JobFacts, RollCall, Step},
     shares::{Helper, Helpers, Share, Silence, deal, deal_stretches, longest_silence},
-    state::{Absence, Fate, Looks, Presence, Solitude, Standing, wait_to_begin},
+    state::{Absence, Fate, Looks, Presence, Solitude, Standing, TurnToBegin},
     trouble::{Fault, Opinion, Remedy, Streak, Trouble, weigh_opinions},
     views::{PinsFate, View, weigh_views},
 };

@@ -16,10 +16,42 @@ const LONGEST_WAIT_FOR_A_VOLUME: Duration = Duration::from_secs(10 * 60);
 
 const LONGEST_SOLITUDE: Duration = Duration::from_secs(15 * 60);
 
-/// Returns how long a machine that has found a new state waits before it checks and pins that itself. The checks take
-/// dozens of requests. Each further 0.3 s has e times as many machines, so only a few begin before the first has finished.
-pub fn wait_to_begin(nodes: u32, random: u64) -> Duration {
-    Duration::from_millis(300).mul_f64(((1 + random % u64::from(nodes.max(1))) as f64).ln())
+/// The machine with the nth turn begins a new state after √n - 1 times this long, unless the store is slow.
+const USUAL_TURN: Duration = Duration::from_millis(750);
+const LONGEST_TURN: Duration = Duration::from_secs(4);
+/// The checks of a new state are about this many requests, one after another.
+const REQUESTS_IN_A_TURN: u32 = 12;
+/// The others first look again when those checks have usually ended, and then spread over this long for each node.
+const FIRST_LOOK: Duration = Duration::from_millis(400);
+const LEAST_LOOKS_APART: Duration = Duration::from_micros(1500);
+const MOST_LOOKS_APART: Duration = Duration::from_millis(50);
+
+/// The wait of a machine that has found a new state, before it checks and pins that itself.
+///
+/// The checks take dozens of requests, and a crowd that made them together would bury the store. So each machine draws a
+/// turn. Only about 60 have theirs within five seconds, however many they are, and fewer if the store answers slowly.
+pub struct TurnToBegin {
+    nodes: u32,
+    /// How many turns it waits.
+    turns: f64,
+}
+
+impl TurnToBegin {
+    /// Draws the turn of one of this many nodes.
+    pub fn new(nodes: u32, random: u64) -> Self {
+        Self { nodes, turns: ((1 + random % u64::from(nodes.max(1))) as f64).sqrt() - 1.0 }
+    }
+
+    /// Returns how long to pause before it looks for the job again, or `None` if its turn has come. `last_look` is the
+    /// time that its last look took.
+    pub fn pause(&self, waited: Duration, last_look: Duration, random: u64) -> Option<Duration> {
+        let turn = (REQUESTS_IN_A_TURN * last_look).clamp(USUAL_TURN, LONGEST_TURN);
+        let left = turn.mul_f64(self.turns).checked_sub(waited).filter(|it| !it.is_zero())?;
+        // The crowd's looks must leave a slow store time for the machine that is checking it.
+        let for_store = (REQUESTS_IN_A_TURN * last_look).min(MOST_LOOKS_APART * self.nodes);
+        let spread = waited.max(for_store).max(LEAST_LOOKS_APART * self.nodes);
+        Some(left.min(FIRST_LOOK + spread.mul_f64((random % 1000) as f64 / 1000.0)))
+    }
 }
 
 /// How a process stands to the leader.
@@ -170,11 +202,29 @@ mod tests {
         assert!(!Solitude::new(false).is_too_long(seconds(9000), false));
     }
 
+    /// How many of 1,024 machines begin, and how many looks all make, if each request takes `request`.
+    fn beginners_and_looks(request: Duration) -> (usize, u64) {
+        let (pinned_at, mut looks) = (REQUESTS_IN_A_TURN * request, 0);
+        let begins = |&node: &u64| {
+            let (turn, mut waited) = (TurnToBegin::new(1024, node), Duration::ZERO);
+            while let Some(pause) = turn.pause(waited, request, looks * 7919) {
+                (waited, looks) = (waited + pause + request, looks + 1);
+                if waited > pinned_at {
+                    return false;
+                }
+            }
+            true
+        };
+        ((0..1024).filter(begins).count(), looks)
+    }
+
     #[test]
-    fn few_machines_begin_at_once() {
-        let early = (0..1024).filter(|&it| wait_to_begin(1024, it) < Duration::from_millis(600));
-        assert_eq!(early.count(), 7);
-        assert!((0..1024).all(|it| wait_to_begin(1024, it) < seconds(3)));
+    fn few_machines_begin_at_once_however_slow_the_store_is() {
+        assert_eq!(beginners_and_looks(Duration::from_millis(10)), (1, 1023));
+        for milliseconds in [100, 300, 1000] {
+            let (beginners, looks) = beginners_and_looks(Duration::from_millis(milliseconds));
+            assert!(beginners <= 20 && looks <= 5 * 1024, "{milliseconds}: {beginners}, {looks}");
+        }
     }
 
     #[test]

@@ -71,6 +71,7 @@ use self::{
     bad_rows::{BadRowLog, ReadError},
     evidence::{Clue, Clues, Evidence},
     open::{Opened, decoder, is_plain_parquet},
+    piece_bytes::CutCheck,
     place::{Place, Position},
     row_filter::RowFilter,
     store::{OpenFile, Stream},
@@ -335,6 +336,19 @@ impl<'a> PieceReader<'a> {
             Origin::Path => Some(piece.open_file()?),
             Origin::File(file) => Some(file.clone()),
             Origin::Stream(_) | Origin::Stored(_) => None,
+        };
+        let check = match &origin {
+            Origin::File(file) if purpose == Purpose::Training => piece.check_cutting(file)?,
+            _ => CutCheck::Sound,
+        };
+        let piece = match &check {
+            CutCheck::Sound => piece,
+            CutCheck::ReadsAll(whole) => whole,
+            CutCheck::ReadsNothing => {
+                let nothing = Opened::of(Box::new(Closed(piece.position_of(0))), None);
+                let piece = Piece { range: None, ..piece.clone() };
+                return Ok(Self { memory_limit, ..Self::new(piece, nothing, options, purpose) });
+            }
         };
         let of_parquet = |source| {
             parquet::decoder(source, piece, options, purpose, new_sink).map(Opened::parquet)

@@ -37,7 +37,7 @@ const MOST_UNPACKING_BYTES: u64 = 8 << 20;
 const HASHING_BYTES: usize = 256 << 10;
 /// This many files are described side by side.
 const FILES_AT_ONCE: usize = 256;
-/// A listing that needs no formats looks into this many objects.
+/// A listing that needs no formats, or that trusts names, still looks into this many objects.
 const OBJECTS_TRIED: usize = 16;
 /// Among many objects, one that is smaller than this is not cut, so its start need not be fetched to see whether
 /// it can be.
@@ -345,25 +345,32 @@ fn describe_all(
 ) -> Result<Vec<Part>> {
     let (access, mut parts) = (search.access, Vec::with_capacity(entries.len()));
     let (has_many, mut has_format) = (entries.len() > FILES_AT_ONCE, false);
+    let mut trusts_names = search.rules.trusts_names;
     while entries.len() > 0 {
-        let next = Vec::from_iter(entries.by_ref().take(FILES_AT_ONCE));
+        let count = if trusts_names && parts.is_empty() { OBJECTS_TRIED } else { FILES_AT_ONCE };
+        let next = Vec::from_iter(entries.by_ref().take(count));
         let mut tables = next.iter().filter_map(|it| it.table.as_ref());
         let has_footers = tables.any(|(table, _)| !table.stored_columns.is_empty());
         if has_footers {
             search.hold_item(MOST_FOOTER_BYTES)?;
         }
-        let is_looked_at = |(number, it): (usize, &Entry)| {
-            let is_plain_object = matches!(it.kind, Kind::Object(_)) && it.table.is_none();
-            is_start_needed(it, has_many, has_format)
-                && (search.needs_formats || number < OBJECTS_TRIED || !is_plain_object)
+        let look = |(number, it): (usize, &Entry)| {
+            let may_skip =
+                number >= OBJECTS_TRIED && matches!(it.kind, Kind::Object(_)) && it.table.is_none();
+            if !is_start_needed(it, has_many, has_format) || (may_skip && !search.needs_formats) {
+                Look::Needless
+            } else if may_skip && trusts_names && sniff::format_by_name(&it.name).is_some() {
+                Look::LeftToReader
+            } else {
+                Look::Now
+            }
         };
-        let looks = Vec::from_iter((parts.len()..).zip(&next).map(is_looked_at));
-        let queued =
-            next.iter().zip(&looks).map(|(it, &is_looked_at)| first_read(it, is_looked_at));
+        let looks = Vec::from_iter((parts.len()..).zip(&next).map(look));
+        let queued = next.iter().zip(&looks).map(|(it, &look)| first_read(it, look == Look::Now));
         let turns = Turn::of_each(queued.collect(), &search.ahead);
         let has_objects = next.iter().any(|it| matches!(it.kind, Kind::Object(_)));
         let next = Vec::from_iter(looks.into_iter().zip(next).zip(turns));
-        let describe = |((is_looked_at, entry), turn)| describe(is_looked_at, entry, &turn, access);
+        let describe = |((look, entry), turn)| describe(look, entry, &turn, access);
         // Use threads only if the caller is in a rayon pool. A node has none, and has no memory for the
         // stacks of one. Objects need none, because they are fetched ahead.
         let described: Vec<_> = match rayon::current_thread_index().filter(|_| !has_objects) {
@@ -376,6 +383,10 @@ fn describe_all(
         for part in described {
             let part = part?;
             search.hold_files(0, lacking_columns::list_bytes(&part.added_columns))?;
+            // A data set whose large files belie their names is better looked at.
+            trusts_names &= part.bytes < SMALL_OBJECT_BYTES
+                || part.cutting != Cutting::Whole
+                || sniff::format_by_name(&part.name).is_none();
             has_format |= part.format_to_share().is_some();
             parts.push(part);
         }
@@ -469,8 +480,18 @@ fn first_read(Entry { name, kind, table, .. }: &Entry, is_looked_at: bool) -> Op
     Some(Queued { address: name.clone(), bytes, version: version?, first_read })
 }
 
-/// Takes a file's size and version. If it `is_looked_at`, its start gives its format unless it is compressed.
-fn describe(is_looked_at: bool, entry: Entry, turn: &Turn, access: FileAccess) -> Result<Part> {
+/// When a file's start is looked at.
+#[derive(Clone, Copy, PartialEq)]
+enum Look {
+    Now,
+    /// See [`ListingRules::trusts_names`].
+    LeftToReader,
+    /// It is not cut as text, so nothing depends on that until it is read.
+    Needless,
+}
+
+/// Takes a file's size and version. If it is looked at now, its start gives its format unless it is compressed.
+fn describe(look: Look, entry: Entry, turn: &Turn, access: FileAccess) -> Result<Part> {
     let Entry { name, kind, table, view, depth, unpartitioned, .. } = entry;
     let open = || OpenFile::open_in_turn(&name, access, (turn, None), &ReadLog::default());
     let (bytes, version, detected) = match kind {
@@ -481,8 +502,11 @@ fn describe(is_looked_at: bool, entry: Entry, turn: &Turn, access: FileAccess) -
             let start = (bytes > 0).then(|| sniff::detect_plain(&name, file.stream_from(0)));
             (bytes, version, start.transpose()?.flatten())
         }
-        Kind::Object(cloud::Listed { bytes, version }) if is_looked_at => {
+        Kind::Object(cloud::Listed { bytes, version }) if look == Look::Now => {
             (bytes, version, sniff::detect_plain(&name, open()?.stream_from(0))?)
+        }
+        Kind::Object(cloud::Listed { bytes, version }) if look == Look::LeftToReader => {
+            (bytes, version, sniff::format_by_name(&name).map(Detected::surely))
         }
         Kind::Object(cloud::Listed { bytes, version }) => {
             let is_parquet = bytes > 0 && name.ends_with(".parquet");

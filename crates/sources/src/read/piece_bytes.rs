@@ -7,7 +7,7 @@ use std::{
 
 use rotamax_base::{Buffer, Error, Result, address::is_in_bucket};
 
-use super::{parquet, read_error, table};
+use super::{parquet, read_error, sniff, table};
 use crate::{
     CheckedPath, FileAccess, Format, OpenFile, OwnCopies, Piece, ReadingThread, any_file,
     queue_pieces,
@@ -22,7 +22,43 @@ use crate::{
 /// This much is fetched ahead for a header, or for the line that a cut falls in. A longer one takes more requests.
 const LINE_BYTES: u64 = 32 << 10;
 
+/// What the start of a piece's file says of the way in which that was cut.
+pub(super) enum CutCheck {
+    Sound,
+    /// The file cannot be cut so. Its first piece gives way to this one, which is the whole file.
+    ReadsAll(Box<Piece>),
+    /// Its later pieces then have no rows.
+    ReadsNothing,
+}
+
 impl Piece {
+    /// Looks at the start of an object that may have been cut [by its name alone](crate::ListingRules::trusts_names).
+    /// All its pieces find the same, because they require the same version.
+    pub(super) fn check_cutting(&self, file: &OpenFile) -> Result<CutCheck> {
+        if !self.may_be_cut_by_name() {
+            return Ok(CutCheck::Sound);
+        }
+        self.plan_text(file, true);
+        let format = match sniff::detect_plain(&self.name, file.stream_from(0))? {
+            Some(found) if found.is_cuttable && found.format == self.format => {
+                return Ok(CutCheck::Sound);
+            }
+            _ if self.start() > 0 => return Ok(CutCheck::ReadsNothing),
+            Some(found) if found.is_cuttable => found.format,
+            _ => self.format,
+        };
+        let (bytes, _) = file.describe()?;
+        let whole = Self { range: None, as_table: false, bytes, format, ..self.clone() };
+        Ok(CutCheck::ReadsAll(whole.into()))
+    }
+
+    fn may_be_cut_by_name(&self) -> bool {
+        self.range.is_some()
+            && self.format != Format::Parquet
+            && is_in_bucket(&self.name)
+            && sniff::format_by_name(&self.name) == Some(self.format)
+    }
+
     /// Opens the bytes that a parser needs to read this piece, perhaps on another machine. They are
     /// whole lines, or a table's records with its header, or Parquet's row groups with the footer and
     /// the deleted rows, or the whole file as it is stored. Reading them fails if the file has changed.
@@ -96,7 +132,7 @@ impl Piece {
         if self.format == Format::Parquet {
             return parquet::extract(file, start..end);
         }
-        self.plan_text(file);
+        self.plan_text(file, false);
         if self.is_cut_between_records() {
             return table::open_range(self, file, start..end);
         }
@@ -113,12 +149,15 @@ impl Piece {
     }
 
     /// Says what will be read of an object that is cut as text.
-    fn plan_text(&self, file: &OpenFile) {
+    fn plan_text(&self, file: &OpenFile, wants_head: bool) {
         if let (Handle::Object(object), Some((start, end))) = (&file.handle, self.range) {
-            let looks = match self.is_cut_between_records() {
-                true => (if self.as_table { LINE_BYTES } else { 0 }, table::BYTES_AROUND_A_CUT),
-                false => (0, [1, LINE_BYTES]),
+            // The first piece has the same plan either way, so that its extents are fetched once.
+            let has_head = wants_head || self.as_table || (start == 0 && self.may_be_cut_by_name());
+            let margins = match self.is_cut_between_records() {
+                true => table::BYTES_AROUND_A_CUT,
+                false => [1, LINE_BYTES],
             };
+            let looks = (if has_head { LINE_BYTES } else { 0 }, margins);
             let (bytes, in_order) = (object.bytes(), object.joins_extents());
             object.plan(|window| extents::of_text(&(start..end), looks, bytes, (window, in_order)));
             object.begin();
@@ -132,7 +171,7 @@ impl Piece {
             && let Ok(file) = self.open_file_through(access, &[])
             && self.format != Format::Parquet
         {
-            self.plan_text(&file);
+            self.plan_text(&file, false);
         }
     }
 

@@ -11,6 +11,7 @@ use std::{
     os::unix::fs::FileExt,
     sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, mpsc},
     thread,
+    time::{Duration, Instant},
 };
 
 use rotamax_base::{Error, Result};
@@ -27,13 +28,22 @@ thread_local! {
 
 /// Runs a wait for a store that needs no [`ReadingThread`], because its requests time out.
 pub(super) fn while_waiting<T>(wait: impl FnOnce() -> T) -> T {
-    let note = |is_waiting| {
-        WATCHER.with_borrow(|it| it.iter().for_each(|it| it.state().awaits_store = is_waiting))
-    };
-    note(true);
-    let output = wait();
-    note(false);
+    let Some(watcher) = WATCHER.with_borrow(Option::clone) else { return wait() };
+    watcher.state().awaits_store = true;
+    let (began, output) = (Instant::now(), wait());
+    let mut state = watcher.state();
+    (state.awaits_store, state.store_wait) = (false, state.store_wait + began.elapsed());
     output
+}
+
+/// Fails if the parser on this thread has been cancelled, so that it stops waiting for a store.
+pub(super) fn check_not_cancelled() -> Result<()> {
+    let is_cancelled = WATCHER.with_borrow(|it| it.iter().any(|it| it.state().is_cancelled));
+    if is_cancelled { Err(cancelled()) } else { Ok(()) }
+}
+
+fn cancelled() -> Error {
+    Error::unavailable("the reading of the file was cancelled")
 }
 
 /// Makes one parser's calls to the file system, one at a time. The thread starts with the first
@@ -58,6 +68,7 @@ struct State {
     is_cancelled: bool,
     /// See [`while_waiting`].
     awaits_store: bool,
+    store_wait: Duration,
     /// See [`ReadingThread::keep_while_busy`].
     kept: Option<Box<dyn Send>>,
 }
@@ -104,6 +115,11 @@ impl ReadingThread {
         self.current_call().is_some() || self.progress.state().awaits_store
     }
 
+    /// How long the parser has waited for a store in all.
+    pub fn store_wait(&self) -> Duration {
+        self.progress.state().store_wait
+    }
+
     /// Makes the call that is under way fail at once, and all later ones.
     pub fn cancel(&self) {
         self.progress.state().is_cancelled = true;
@@ -128,7 +144,6 @@ impl ReadingThread {
         &self,
         call: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        let cancelled = || Error::unavailable("the reading of the file was cancelled");
         let calls = self.calls.get_or_init(start).as_ref().map_err(Error::clone)?;
         let mut state = self.progress.state();
         if state.is_cancelled {

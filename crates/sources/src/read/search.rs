@@ -37,6 +37,9 @@ pub struct ListingRules {
     pub may_lack_paths: bool,
     /// Whether each file is read, to fill in [`crate::Part::contents`].
     pub reads_contents: bool,
+    /// Whether most objects are cut as their names suggest, without a request for their starts. Their pieces must then be
+    /// read for training, from the objects themselves. Only that reader checks the name (`Piece::check_cutting`).
+    pub trusts_names: bool,
     /// The version that the user has named for every table. It overrules `table_versions`.
     pub table_version: Option<u64>,
     /// The version at which to read each table, by the address of its folder, or of the metadata file by which it is

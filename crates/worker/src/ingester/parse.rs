@@ -1,8 +1,11 @@
 //! The step that turns a piece of a user's file into chunks of rows and a summary.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use rotamax_base::{Error, ErrorKind, Result};
@@ -160,7 +163,8 @@ pub(super) async fn parse(cx: &StepContext<'_>, step: &Parse) -> Result<Parsed, 
     let size = PieceSize { rows, nonzeros, long_name_bytes, ..PieceSize::default() };
     let was_store_slow = cx.ingester.machine.bucket_requests().were_slow_since(requests);
     let parsed = reply(cx, step, (chunks, summary), (size, rows_hash, was_touched)).await?;
-    Ok(Parsed { was_store_slow, ..parsed })
+    let store_wait = cx.reading.as_ref().map(|it| it.store_wait()).unwrap_or_default();
+    Ok(Parsed { was_store_slow, store_wait, ..parsed })
 }
 
 /// Saves a piece's bytes on the node that is to parse it.
@@ -234,6 +238,7 @@ async fn reply(
             summary,
             was_touched,
             was_store_slow: false,
+            store_wait: Duration::ZERO,
             limits: None,
         });
     }
@@ -259,6 +264,7 @@ async fn reply(
             summary: StoredSummary { parts, memory_bytes, sketch: size.sketch },
             was_touched,
             was_store_slow: false,
+            store_wait: Duration::ZERO,
             limits,
         }
     };

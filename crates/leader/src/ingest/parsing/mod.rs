@@ -2,6 +2,7 @@
 //! been lost.
 
 mod fetched_by;
+mod lull;
 mod outlook;
 mod paces;
 mod readers;
@@ -28,8 +29,8 @@ use rotamax_wire::{
 
 pub(super) use self::paces::most_laggards;
 use self::{
-    fetched_by::FetchedBy, outlook::MachineProgress, paces::Paces, readers::ReaderWindow,
-    shipments::Shipments, summaries::SummaryTree,
+    fetched_by::FetchedBy, lull::Lull, outlook::MachineProgress, paces::Paces,
+    readers::ReaderWindow, shipments::Shipments, summaries::SummaryTree,
 };
 use super::{
     Context,
@@ -84,6 +85,7 @@ pub(super) struct Parsing {
     running: BTreeMap<usize, Vec<(NodeName, Duration)>>,
     /// Present if some of the pieces are in a bucket.
     readers: Option<ReaderWindow>,
+    lull: Lull,
     shipments: Shipments,
     /// It is used up once every piece has been parsed.
     paces: Option<Paces>,
@@ -125,10 +127,6 @@ impl Parsing {
             reader: None,
             fetched_by: None,
         };
-        let is_in_bucket = |input: &Input| {
-            matches!(input.origin, Origin::Anywhere)
-                && rotamax_base::address::is_address(&input.piece.name)
-        };
         let mut lanes: BTreeMap<Option<&[NodeName]>, BTreeSet<usize>> = BTreeMap::new();
         for (index, Input { origin, .. }) in pieces.iter().enumerate() {
             let machine = if let Origin::Machine(nodes) = origin { Some(&**nodes) } else { None };
@@ -140,6 +138,7 @@ impl Parsing {
             unparsed: Backlog::default(),
             running: BTreeMap::new(),
             readers: pieces.iter().any(is_in_bucket).then(ReaderWindow::default),
+            lull: Lull::default(),
             shipments: Shipments::default(),
             paces: Some(Paces::default()),
             first_unparsed: 0,
@@ -353,6 +352,10 @@ impl Parsing {
     /// Collects the steps that have ended.
     pub fn collect(&mut self, cx: &mut Context) -> Result<()> {
         self.shipments.collect(cx);
+        let (lull, heartbeat) = (&mut self.lull, cx.cluster.timeouts.heartbeat());
+        if let Some(window) = &self.readers {
+            lull.note_readers(cx.cluster.now, self.running.len(), window.size());
+        }
         for (&index, nodes) in &self.running {
             let PieceState { input, slot, first_chunks, rows, is_too_large, runs_alone, .. } =
                 &mut self.pieces[index];
@@ -391,13 +394,24 @@ impl Parsing {
                 let was_store_slow =
                     slot.output().filter(|_| is_new).is_none_or(|it| it.was_store_slow);
                 window.note_end([*began, cx.cluster.now], self.running.len(), was_store_slow);
+                if is_new && slot.output().is_some_and(|it| it.rows > 0) {
+                    lull.note_piece(cx.cluster.now - *began, input.bytes());
+                }
             }
+            if let Some((_, began)) = nodes.last()
+                && is_in_bucket(input)
+                && lull.has_outlasted([*began, cx.cluster.now], input.bytes(), heartbeat)
+            {
+                cx.steps.repeat_late_read(cx.cluster, slot);
+            }
+            // A wait for the store says nothing about the node.
+            let store_wait = slot.output().map(|it| it.store_wait).unwrap_or_default();
             // A node that has been overtaken would have taken even longer.
             for (node, began) in nodes.iter().filter(|_| is_new) {
                 if let Some((paces, member)) = self.paces.as_mut().zip(cx.cluster.members.get(node))
                 {
                     let node = (node.clone(), member.spec.threads);
-                    paces.add(node, input.bytes(), [*began, cx.cluster.now]);
+                    paces.add(node, input.bytes(), [*began, cx.cluster.now], store_wait);
                 }
             }
             *rows = rows.or(slot.output().map(|parsed| (parsed.rows, parsed.rows_hash)));
@@ -651,6 +665,10 @@ impl Parsing {
         let later = self.pieces[self.first_unparsed..].iter();
         self.first_unparsed += later.take_while(|state| state.slot.output().is_some()).count();
     }
+}
+
+fn is_in_bucket(input: &Input) -> bool {
+    matches!(input.origin, Origin::Anywhere) && rotamax_base::address::is_address(&input.piece.name)
 }
 
 impl PieceState {

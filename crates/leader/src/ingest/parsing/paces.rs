@@ -47,22 +47,25 @@ impl Pace {
 pub(super) struct Paces(BTreeMap<NodeName, Pace>);
 
 impl Paces {
-    /// Notes that a node with this many threads has parsed a piece of `bytes` between these times.
+    /// Notes that a node with this many threads has parsed a piece of `bytes` between these times, of which it
+    /// spent `store_wait` in waiting for a bucket.
     pub fn add(
         &mut self,
         (node, threads): (NodeName, u32),
         bytes: u64,
         [began, ended]: [Duration; 2],
+        store_wait: Duration,
     ) {
+        let time = (ended - began).saturating_sub(store_wait);
         let pace = self.0.entry(node).or_insert(Pace { threads, began, ..Pace::default() });
         (pace.began, pace.ended) = (pace.began.min(began), ended);
-        let latest = (ended - began).as_secs_f64() / bytes.max(1) as f64;
+        let latest = time.as_secs_f64() / bytes.max(1) as f64;
         // This averages over about one round of pieces.
         let weight =
             bytes as f64 / (pace.bytes + bytes).min(bytes * u64::from(threads)).max(1) as f64;
         pace.recent += weight * (latest - pace.recent);
         pace.bytes += bytes;
-        pace.step_time += ended - began;
+        pace.step_time += time;
     }
 
     /// The seconds that one of the node's steps is likely to take for a byte, if it has ended any.
@@ -95,9 +98,20 @@ mod tests {
         let mut paces = Paces::default();
         for (node, seconds) in seconds.concat().into_iter().enumerate() {
             let times = [Duration::ZERO, Duration::from_secs_f64(seconds)];
-            paces.add((node.to_string().as_str().into(), 8), 1000, times);
+            paces.add((node.to_string().as_str().into(), 8), 1000, times, Duration::ZERO);
         }
         paces.laggards().into_iter().map(|(node, _)| node.to_string()).collect()
+    }
+
+    #[test]
+    fn a_node_that_has_only_waited_for_its_store_does_not_lag() {
+        let (mut paces, seconds) = (Paces::default(), Duration::from_secs);
+        for node in 0..24 {
+            let wait = seconds(if node == 0 { 50 } else { 0 });
+            let times = [Duration::ZERO, seconds(10) + wait];
+            paces.add((node.to_string().as_str().into(), 1), 1000, times, wait);
+        }
+        assert!(paces.laggards().is_empty());
     }
 
     #[test]

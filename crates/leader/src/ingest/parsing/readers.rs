@@ -23,6 +23,10 @@ impl Default for ReaderWindow {
 }
 
 impl ReaderWindow {
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
     pub fn has_room(&self, readers: usize) -> bool {
         readers < self.size
     }

@@ -27,7 +27,16 @@ fn parsed(chunks: usize, was_touched: bool) -> Parsed {
             chunks
         ];
     let rows_hash = RowsHash::default();
-    Parsed { chunks, rows: 0, rows_hash, summary, was_touched, was_store_slow: false, limits: None }
+    Parsed {
+        chunks,
+        rows: 0,
+        rows_hash,
+        summary,
+        was_touched,
+        was_store_slow: false,
+        store_wait: Default::default(),
+        limits: None,
+    }
 }
 
 #[test]

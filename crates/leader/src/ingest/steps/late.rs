@@ -80,6 +80,24 @@ impl LateSteps {
         {
             return false;
         }
+        self.add(cluster, (token, node), kind, steps)
+    }
+
+    /// Like [`Self::judge`], for a piece that has been found to wait too long for a bucket. Its thread can be stopped,
+    /// so it does not matter that it is stalled.
+    pub fn judge_read(&mut self, cluster: &Cluster, task: (FencingToken, &NodeName)) -> bool {
+        let steps = self.times.get(Parse::NAME).map_or(0, |it| it.steps);
+        are_half_idle(cluster) && self.add(cluster, task, Parse::NAME, steps)
+    }
+
+    /// Notes that a step is late, unless too many are for the number of `steps` that have ended.
+    fn add(
+        &mut self,
+        cluster: &Cluster,
+        (token, node): (FencingToken, &NodeName),
+        kind: &str,
+        steps: usize,
+    ) -> bool {
         self.late.retain(|&token, _| cluster.tasks.is_live(token));
         if (self.late.len() + 1) * ENDED_FOR_A_LATE_ONE > steps {
             return false;
@@ -106,14 +124,17 @@ impl LateSteps {
     }
 }
 
-/// Whether half of the nodes have nothing to do, and ample disk, because no job reserves any for a second output.
 /// While a file does not answer, reading it again might only hold up another thread.
 fn has_room(cluster: &Cluster) -> bool {
+    are_half_idle(cluster) && !cluster.tasks.has_stalled_step()
+}
+
+/// Whether half of the nodes have nothing to do, and ample disk, because no job reserves any for a second output.
+fn are_half_idle(cluster: &Cluster) -> bool {
     let is_idle = |it: &&Member| {
         cluster.tasks.ingest_steps(it) == 0
             && cluster.tasks.ingest_memory_bytes(it) == it.task_bytes()
             && cluster.members.spare_disk_bytes(it) > it.spec.disk_bytes / 8
     };
     2 * cluster.members.up().filter(is_idle).count() >= cluster.members.up_count()
-        && !cluster.tasks.has_stalled_step()
 }

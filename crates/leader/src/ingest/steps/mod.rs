@@ -10,7 +10,7 @@ use std::{cell::RefCell, ops::Range};
 
 use rotamax_base::{ErrorKind, JobScope, Result, Variant};
 use rotamax_wire::{
-    Destination, Durability, Ingest, IngestStep, NodeName, Object, Receipt, StepName,
+    Destination, Durability, Ingest, IngestStep, NodeName, Object, Parse, Receipt, StepName,
     record::DataRecord,
 };
 
@@ -500,6 +500,19 @@ impl StepScheduler {
             // While steps are failing, a link may be overloaded already.
             && self.faults.is_trouble_free()
             && self.late.judge(cluster, (task.token, node), slot.effort(cluster))
+        {
+            slot.late_task = slot.task.take().map(|task| Box::new((task, slot.began)));
+            self.forget_least_busy();
+        }
+    }
+
+    /// Lets a second node begin a piece that has waited too long for its bucket, if there is room for that.
+    pub fn repeat_late_read(&mut self, cluster: &Cluster, slot: &mut Slot<Parse>) {
+        let Some(task) = slot.task.as_ref().filter(|_| slot.can_repeat) else { return };
+        if let Some(node) =
+            cluster.tasks.running_in(task).and_then(|it| cluster.members.node_of(it))
+            && self.faults.is_trouble_free()
+            && self.late.judge_read(cluster, (task.token, node))
         {
             slot.late_task = slot.task.take().map(|task| Box::new((task, slot.began)));
             self.forget_least_busy();

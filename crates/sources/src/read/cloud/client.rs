@@ -19,6 +19,7 @@ use super::{
     settings::{self, Store},
     window::Window,
 };
+use crate::read::reading_thread::{check_not_cancelled, while_waiting};
 
 /// A store that asks for fewer requests, is out of service or can no longer be reached is given this long.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -199,13 +200,15 @@ pub(super) fn wait_for<T: Send + 'static>(
     let (sender, receiver) = mpsc::sync_channel(1);
     let request = spawn(async move { sender.send(work.await).is_ok() }).map_err(failure)?;
     let error = loop {
-        match crate::read::reading_thread::while_waiting(|| receiver.recv_timeout(UNBROKEN_WAIT)) {
+        match while_waiting(|| receiver.recv_timeout(UNBROKEN_WAIT)) {
             Ok(answer) => return Ok(answer?),
             Err(mpsc::RecvTimeoutError::Disconnected) => {
                 break Error::unavailable("the S3 client stopped before it answered a request");
             }
             Err(mpsc::RecvTimeoutError::Timeout) => {
-                if let Err(error) = rotamax_base::interruption::carry_on() {
+                if let Err(error) =
+                    rotamax_base::interruption::carry_on().and(check_not_cancelled())
+                {
                     break error;
                 }
             }
