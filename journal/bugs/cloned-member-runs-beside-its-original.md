@@ -7,7 +7,7 @@ quorum, although another launcher answered there, and beside a quorum while etcd
 nobody else answered, and the bootstrap probe asked nothing.
 
 **Fix.** A launcher founds or resumes only once another member reaches it at its address. `resume-anyway`, and a start beside launchers that
-answer no question, as in an upgrade, still need only that no different launcher is reached.
+refuse its protocol, as in an upgrade, still need only that no different launcher is reached.
 
 A first attempt stopped a running clone once its original was back. The member's removal ended that clone without it, so it was dropped.
 
@@ -16,7 +16,8 @@ A first attempt stopped a running clone once its original was back. The member's
 **Cost.** A member whose third port is closed to the others now waits, and says why. A round of the probe may take a second longer while a
 member is silent.
 
-**It is open again.** With about seven runnable threads for each core, the case once saw the clone resume beside a quorum. By the code, which is that of 0.12.0, `rejoin` takes launchers
-that do not answer within a second for those of an earlier release, and then asks nobody to vouch. Only a refusal of the protocol's version should count as that. This has not been tried.
+**It came back.** With about seven runnable threads for each core, the case once saw the clone resume beside a quorum. `rejoin` took launchers that did not answer within a second
+for those of an earlier release, and then asked nobody to vouch. Now most members must have refused the protocol's version. So a member also waits while the others' launchers
+are paused. `a_member_does_not_resume_beside_a_quorum_whose_launchers_are_silent` shows that every time.
 
 **Found by:** a tester, from the code.

@@ -405,6 +405,25 @@ async fn a_restarted_member_keeps_its_vote_so_another_can_lose_its_disk() {
     assert_eq!(write(&etcd, put("/then", None)).await, ["/kept", "/missed", "/then"]);
 }
 
+/// It could be a clone, to which no call to its address goes.
+#[tokio::test]
+async fn a_member_does_not_resume_beside_a_quorum_whose_launchers_are_silent() {
+    let mut members = Members::found().await;
+    let signal_launchers = |members: &Members, signal| {
+        for launcher in members.launchers[1..].iter().flatten() {
+            // SAFETY: `kill` takes no pointer.
+            unsafe { libc::kill(launcher.id() as i32, signal) };
+        }
+    };
+    members.kill(0);
+    signal_launchers(&members, libc::SIGSTOP);
+    members.start(0);
+    members.until_logged(0, "cannot rejoin yet: no other member reaches this one").await;
+    assert!(!members.has_logged(0, "resuming from its disk"));
+    signal_launchers(&members, libc::SIGCONT);
+    members.all_vote().await;
+}
+
 /// Left to itself, etcd loses the write: the old disk and the lagging member are a majority.
 #[tokio::test]
 async fn a_write_survives_an_old_disk_beside_a_lagging_member() {

@@ -1,8 +1,6 @@
 """A clone of etcd-0's machine, disk and all, must not vote in its name (ET2). The others' calls to
 that address go elsewhere: first to a launcher with an empty disk, and then to nobody."""
 
-# May not show: the other launchers must take over a second to answer, as on a crowded machine.
-
 import os
 import shlex
 import subprocess

@@ -169,16 +169,17 @@ enum Question {
     IdentityAt(String),
 }
 
+/// Returns the member's answer or its refusal, and `None` if it gives neither.
 async fn ask<T: DeserializeOwned>(
     dialer: &Dialer,
     member: &Address,
     question: &Question,
-) -> Option<T> {
+) -> Option<Result<T>> {
     let address = Address { port: member.port + BOOTSTRAP_PROBE_PORT_OFFSET, ..member.clone() };
     let mut connection = dialer.connect(&address.to_string()).await.ok()?;
     connection.sender.send(question).await.ok()?;
     let answer = connection.await_reply().await.ok()?;
-    answer.inspect_err(|refusal| tracing::error!("{member}: {refusal}")).ok()
+    Some(answer.inspect_err(|refusal| tracing::error!("{member}: {refusal}")))
 }
 
 /// A member's answer to the bootstrap probe.
@@ -198,6 +199,8 @@ struct Survey {
     is_unanimous: bool,
     /// Whether a member that has answered was given another `--etcd`.
     is_contradicted: bool,
+    /// Whether most members have refused the version of this launcher's protocol.
+    is_among_other_releases: bool,
 }
 
 struct Launcher {
@@ -264,7 +267,7 @@ impl Launcher {
                     Question::IdentityAt(address) => {
                         let member = others.iter().find(|it| it.to_string() == address)?;
                         let found = ask::<u64>(&dialer, member, &Question::Identity).await;
-                        connection.reply(Ok(found)).await.ok()
+                        connection.reply(Ok(found.and_then(Result::ok))).await.ok()
                     }
                 }
             };
@@ -274,7 +277,7 @@ impl Launcher {
         Ok(())
     }
 
-    async fn ask_others<T: DeserializeOwned>(&self, question: Question) -> Vec<Option<T>> {
+    async fn ask_others<T: DeserializeOwned>(&self, question: Question) -> Vec<Option<Result<T>>> {
         join_all(self.others.iter().map(|member| ask(&self.dialer, member, &question))).await
     }
 
@@ -284,7 +287,7 @@ impl Launcher {
         let advertise = &self.settings.advertise;
         let found =
             self.ask_others::<Option<u64>>(Question::IdentityAt(advertise.to_string())).await;
-        let found = Vec::from_iter(found.into_iter().flatten().flatten());
+        let found = Vec::from_iter(found.into_iter().filter_map(|it| it?.ok()?));
         match found.iter().all(|&it| it == self.identity) {
             true => Ok(!found.is_empty()),
             false => Err(self.address_is_taken()),
@@ -299,7 +302,11 @@ impl Launcher {
     }
 
     async fn probe_members(&self) -> Survey {
-        let mut answers: Vec<Option<Answer>> = self.ask_others(Question::Status).await;
+        let replies = self.ask_others::<Answer>(Question::Status).await;
+        let refusals = replies.iter().flatten().filter_map(|it| it.as_ref().err());
+        let of_other_releases =
+            refusals.filter(|it| it.message.contains(FormatVersion::REFUSED)).count();
+        let mut answers = Vec::from_iter(replies.into_iter().map(|it| it?.ok()));
         let (status, log) = self.monitor.inspect().await;
         answers.insert(self.me, Some(Answer { status, log, members: self.founders() }));
         let agrees =
@@ -307,6 +314,7 @@ impl Launcher {
         Survey {
             is_unanimous: answers.iter().all(agrees),
             is_contradicted: answers.iter().any(|it| it.is_some() && !agrees(it)),
+            is_among_other_releases: 2 * of_other_releases > answers.len(),
             statuses: answers.iter().map(|it| Some(it.as_ref()?.status)).collect(),
             logs: answers.into_iter().map(|it| it?.log).collect(),
         }
@@ -462,9 +470,9 @@ impl Launcher {
         if must_rejoin || !is_sealed || !is_listed {
             return self.become_learner(client, survey).await;
         }
-        // The launchers of an earlier release answer no question, so they cannot vouch for this one.
-        let others_answer = survey.statuses.iter().flatten().count() > 1;
-        if !self.is_reached_by_others().await? && others_answer {
+        // The launchers of an earlier release refuse every question, so they cannot vouch for this one. Silence
+        // is no sign of such a launcher.
+        if !self.is_reached_by_others().await? && !survey.is_among_other_releases {
             return Err(Error::unavailable(NOT_REACHED));
         }
         self.pass_barrier(client).await?;
