@@ -8,6 +8,4 @@
 
 **Test.** `python/tests/test_gate_proof.py`: `test_a_row_that_one_model_cannot_read_is_wrong_for_it`.
 
-**Cost.** If the old model has rows of its own, as with `--old-data` or a frame, a row that only it can read counts in no segment.
-
 **Found by:** a tester of the store.

@@ -8,6 +8,6 @@
 
 **Test.** `test_a_row_that_one_model_cannot_read_is_wrong_for_it`.
 
-**Cost.** Such a row is wrong for the new model in every figure but its segment's.
+**Cost.** Such a row was in no segment, until [another fix](row-that-only-the-old-model-reads-is-in-no-segment.md).
 
 **Found by:** a tester of the gate's fixes.

@@ -107,7 +107,8 @@ def test_a_row_that_one_model_cannot_read_is_wrong_for_it(tmp_path: Path, unread
     assert result["top1"]["new"]["value"] <= 1 - count / 1000
     assert {"top1", "segments"} <= set(result["worse"])
     test.drop(columns="shop").to_csv(own := tmp_path / "own.csv", index=False)
-    assert old.compare(new, path, by="shop", old_data=own)["test"]["top1"] == result["top1"]
+    for found in old.compare(new, path, by="shop", old_data=own), old.compare(new, test, by="shop"):
+        assert all(found["test"][it] == result[it] for it in ("top1", "segments", "worse"))
     assert report["unlabelled"]["changed"]["value"] >= count / 1000
 
 
@@ -131,7 +132,6 @@ def test_models_that_differ_in_a_reading_option_are_not_said_to_have_the_same_in
     assert "copies" in [it["key"] for it in old.compare(new)["differences"]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_a_frames_row_that_the_new_model_cannot_read_is_in_its_segment(tmp_path: Path) -> None:
     rows, test = (titles(it, 1000, 5, 0.9).assign(weight="1", shop="a") for it in (1, 2))
     old, new = train(rows), train(rows, number_column="weight", max_bad_rows=500)

@@ -228,6 +228,13 @@ impl<'a> Answers<'a> {
         self.batches.bad_rows()
     }
 
+    /// Returns the number and the segments of each bad row that has been left out since the last call, if the reader
+    /// [keeps their ids](rotamax_features::RowReader::keeping_ids_of_bad_rows).
+    pub(crate) fn take_segments_of_bad_rows(&mut self) -> impl Iterator<Item = (u64, Vec<String>)> {
+        let rows = self.batches.take_ids_of_bad_rows().into_iter();
+        rows.map(|(row, ids)| (row, ids.iter().map(RowId::segment).collect()))
+    }
+
     /// Returns the next row's answer, or `None` at the end of the data.
     pub fn next_answer(&mut self) -> Result<Option<Answer>> {
         if self.ready.len() == 0 {

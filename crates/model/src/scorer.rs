@@ -210,6 +210,11 @@ impl<'a> Batches<'a> {
         self.reader.bad_rows()
     }
 
+    /// See [`RowReader::take_ids_of_bad_rows`].
+    pub(crate) fn take_ids_of_bad_rows(&mut self) -> Vec<(u64, Vec<RowId>)> {
+        self.reader.take_ids_of_bad_rows()
+    }
+
     /// See [`RowReader::into_findings`].
     pub(crate) fn into_findings(self) -> Findings {
         self.reader.into_findings()

@@ -21,6 +21,9 @@ pub(crate) struct Pairing {
     has_ended: [bool; 2],
     /// Whether the old model reads files of its own.
     has_old_data: bool,
+    /// Those files need not have the columns of the segments. So these are the segments of the rows that the new model
+    /// could not read, by their numbers.
+    unread_segments: VecDeque<(u64, Vec<String>)>,
     /// Whether only the changes of the answers are counted.
     is_unlabelled: bool,
     /// It is filled in at the first row.
@@ -87,7 +90,10 @@ impl Pairing {
             [] => rows(old, &parts).with_id_columns(by.to_vec()).numbered_for(new.catalogue())?,
             _ => rows(old, &list_parts_with(old_data, &search)?),
         };
-        let new_rows = rows(new, &parts).with_id_columns(by.to_vec());
+        let mut new_rows = rows(new, &parts).with_id_columns(by.to_vec());
+        if !old_data.is_empty() && !by.is_empty() {
+            new_rows = new_rows.keeping_ids_of_bad_rows();
+        }
         let mut answers =
             [(old, old_rows.without_own_skipped_labels().without_warnings()), (new, new_rows)].map(
                 |(model, rows)| {
@@ -102,6 +108,7 @@ impl Pairing {
                     self.note_old_features(batch, catalogues[0]);
                 }
             })?;
+            self.unread_segments.extend(answers[model].take_segments_of_bad_rows());
             match next.is_empty() {
                 true => self.end(model, catalogues, label_map)?,
                 false => self.add(model, next, catalogues, label_map)?,
@@ -131,10 +138,15 @@ impl Pairing {
             let Some(row) = self.waiting.iter().filter_map(|it| Some(it.front()?.0)).min() else {
                 break;
             };
+            while self.unread_segments.pop_front_if(|it| it.0 < row).is_some() {}
             let (old, new) =
                 match self.waiting.each_mut().map(|it| it.pop_front_if(|next| next.0 == row)) {
                     [Some((_, old)), Some((_, new))] => (old, new),
-                    [Some((_, answer)), None] => {
+                    [Some((_, mut answer)), None] => {
+                        if let Some((_, own)) = self.unread_segments.pop_front_if(|it| it.0 == row)
+                        {
+                            answer.segments = own;
+                        }
                         self.add_of_one(0, &answer, catalogues, label_map);
                         continue;
                     }

@@ -15,7 +15,7 @@ use crate::Catalogue;
 use crate::Featuriser;
 use rotamax_sources::{
     BadRowLog, EncodedRow, Evidence, Format, LabelMap, LineCounts, MOST_LISTED, MemoryLimit,
-    Origin, Part, Piece, PieceReader, Purpose, RawRow, ReadError, ReadOptions, TestRows,
+    Origin, Part, Piece, PieceReader, Purpose, RawRow, ReadError, ReadOptions, RowId, TestRows,
     cut_pieces, list_parts_in_turn, queue_pieces, transfers,
 };
 
@@ -66,6 +66,10 @@ pub struct RowReader<'a> {
     needs_labels: bool,
     skips_bad_rows: bool,
     bad_rows: BadRowLog,
+    /// How many rows it has given.
+    given_rows: u64,
+    /// See [`Self::take_ids_of_bad_rows`].
+    ids_of_bad_rows: Option<Vec<(u64, Vec<RowId>)>>,
     /// What the files that have ended have shown of their dialect.
     evidence: Evidence,
     was_touched: bool,
@@ -117,6 +121,8 @@ impl<'a> RowReader<'a> {
             needs_labels: false,
             skips_bad_rows: false,
             bad_rows: BadRowLog::default(),
+            given_rows: 0,
+            ids_of_bad_rows: None,
             evidence: Evidence::default(),
             was_touched: false,
             header_doubt: HeaderDoubt::default(),
@@ -216,6 +222,18 @@ impl<'a> RowReader<'a> {
         self
     }
 
+    /// Makes it keep the ids of the bad rows that it leaves out, until they are [taken](Self::take_ids_of_bad_rows).
+    #[must_use]
+    pub fn keeping_ids_of_bad_rows(self) -> Self {
+        Self { ids_of_bad_rows: Some(Vec::new()), ..self }
+    }
+
+    /// Returns the bad rows that it has left out since the last call. Each has its number among all the rows, and
+    /// a value for every id column, which is missing if it could not be read.
+    pub fn take_ids_of_bad_rows(&mut self) -> Vec<(u64, Vec<RowId>)> {
+        self.ids_of_bad_rows.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
     /// Requires labels, so that a row without one is a bad row.
     #[must_use]
     pub fn labelled(self) -> Self {
@@ -271,6 +289,7 @@ impl<'a> RowReader<'a> {
                 Ok(true) if self.only_held_out && !self.row.is_held_out(self.options.hold_out) => {}
                 Ok(true) => {
                     self.row.bad_rows_before = self.bad_rows.count();
+                    self.given_rows += 1;
                     return Ok(true);
                 }
                 Ok(false) => {
@@ -290,6 +309,11 @@ impl<'a> RowReader<'a> {
                     if !self.skips_bad_rows {
                         self.row.make_bad(self.catalogue.is_text());
                         return Ok(true);
+                    }
+                    if let Some(kept) = &mut self.ids_of_bad_rows {
+                        let mut ids = std::mem::take(&mut self.row.ids);
+                        ids.resize(self.options.id_columns.len(), RowId::Missing);
+                        kept.push((self.given_rows + self.bad_rows.count() - 1, ids));
                     }
                 }
             }
