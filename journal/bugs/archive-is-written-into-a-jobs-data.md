@@ -5,8 +5,9 @@ file. A scoring job's `--out` there is refused.
 
 **Found by:** a tester.
 
-**The cause.** By a partial reading, nothing compares a new archive with the jobs' inputs.
+**The cause.** Nothing compared the archive with the jobs' inputs.
 
-**The fix.** None, so the bug is open. Nothing was tried, for lack of time. An archive could get the comparison that answers get.
+**The fix.** The leader refuses an archive inside a job's input, and the command takes back the mark that it had made there. The other order had the same fault, so a job whose
+input holds the archive is refused too. A hidden folder is allowed, since no listing enters it. As for answers, the paths are compared as they are written, so a link can lead round the check.
 
-**The test.** The script of this name, which is expected to fail every time.
+**The test.** `an_archive_and_a_jobs_files_are_kept_apart_whichever_comes_first`, and the script of this name.

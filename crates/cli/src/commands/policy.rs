@@ -31,10 +31,14 @@ pub struct Args {
 pub fn run(args: Args, global: &Global) -> Result<()> {
     let cluster = global.connect()?.for_one_command();
     let old = cluster.run(cluster.users())?.1;
+    let mut undo = args.archive.as_ref().map(ArchiveOption::undo_on_refusal);
     let archive = args.archive.map(|it| it.choose(&old));
     let changes = in_safe_order(&old, archive, args.expire_after);
     for change in args.default_quota.into_iter().chain(changes) {
-        cluster.run(cluster.change(change))?;
+        let undo = undo.take_if(|_| matches!(change, AdminChange::SetArchive(_)));
+        cluster
+            .run(cluster.change(change))
+            .inspect_err(|error| undo.into_iter().for_each(|it| it(error)))?;
     }
     if let Some(address) = args.forget_archive {
         if !cluster.run(cluster.users())?.1.former_archives.iter().any(|it| it.is_at(&address)) {

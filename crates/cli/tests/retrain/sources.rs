@@ -274,3 +274,22 @@ fn a_shared_path_may_climb_out_of_the_working_folder() {
     let output = submit.current_dir(cluster.path("work")).output().unwrap();
     assert!(output.status.success(), "{output:?}");
 }
+
+#[test]
+fn an_archive_and_a_jobs_files_are_kept_apart_whichever_comes_first() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB --data-root .");
+    let submit = "submit data/train --shared --epochs 1 --wait";
+    cluster.text("policy --archive data/train/early");
+    assert!(cluster.error(2, submit).contains("it holds the archive"));
+    // No listing enters a hidden folder.
+    cluster.text("policy --archive data/train/.models");
+    cluster.text(submit);
+    for folder in ["data/train/late", "data/train"] {
+        let error = cluster.error(2, &format!("policy --archive {folder}"));
+        assert!(error.contains("which job 1 reads"), "{error}");
+        assert!(!cluster.path(folder).join(".rotamax-archive").exists());
+    }
+    assert!(!cluster.path("data/train/late").exists());
+    cluster.text("policy --archive data/trained");
+    cluster.text(submit);
+}

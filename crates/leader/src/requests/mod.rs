@@ -14,8 +14,8 @@ mod waiters;
 
 use rotamax_base::{ByteSize, Caller, Error, Result, Variant};
 use rotamax_wire::{
-    AbandonUpload, AuditAction, CancelJob, CheckSize, ClientRequest, ClientResponse, ClusterView,
-    ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, KeyedJob, Policy,
+    AbandonUpload, AdminChange, AuditAction, CancelJob, CheckSize, ClientRequest, ClientResponse,
+    ClusterView, ForgetNode, GetModel, GetNormalizers, JobId, JobView, KeepJob, KeyedJob, Policy,
     ScoringRequest, Submission, SubmitJob, Submitted, UserView,
     record::{ClusterRecord, JobKey, Key, ParentRecord},
     upload_key,
@@ -177,6 +177,11 @@ impl RequestHandler<'_> {
                 self.drains.answer(self.cluster, self.record, (self.jobs, self.repair), user, it)
             }),
             R::AdminChange(it) => it.answer(|change| {
+                if let AdminChange::SetArchive(Some(new)) = &change
+                    && self.accounts.policy().archive.as_ref() != Some(&new.address)
+                {
+                    submission::check_archive_is_outside_inputs(self.jobs, &new.address)?;
+                }
                 self.accounts.change(self.cluster, caller, change).map(|()| self.list_users(caller))
             }),
             R::Guarded(it) => it.answer(|it| self.change_once(caller, it)),
@@ -241,6 +246,9 @@ impl RequestHandler<'_> {
             return Ok(Submitted::KeyTaken);
         }
         let submission = *request.submission;
+        if let Some(archive) = &self.accounts.policy().archive {
+            submission::check_inputs_lack_archive(&submission, archive)?;
+        }
         let check = |cluster: &Cluster| match scoring {
             Some(request) => submission::check_scoring(cluster, self.jobs, submission, request),
             None => submission::check(cluster, self.jobs, submission),

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use rotamax_base::{Digest, Error, Result};
-use rotamax_sources::NumberedTable;
+use rotamax_base::{Digest, Error, Result, address::usual_spelling};
+use rotamax_sources::{NumberedTable, is_bookkeeping};
 use rotamax_wire::{
     JobId, ModelId, Object, ScoringRequest, Source, Submission,
     record::ScoringRecord,
@@ -139,6 +139,34 @@ fn check_outside_inputs(jobs: &JobQueue, out: &str) -> Result<()> {
         let problem = format!("it is inside {input}, which job {job} reads; name another output");
         Err(Error::bad_input(problem).at(out))
     })
+}
+
+/// Fails if the models in a new archive would become rows of a job that may read its files again.
+pub(super) fn check_archive_is_outside_inputs(jobs: &JobQueue, archive: &str) -> Result<()> {
+    let found = jobs.inputs().find(|(_, input)| would_be_read(archive, input));
+    found.map_or(Ok(()), |(job, input)| {
+        let problem = format!("it is inside {input}, which job {job} reads; name another archive");
+        Err(Error::bad_input(problem).at(archive))
+    })
+}
+
+/// Fails if the models in the archive would become rows of a new job.
+pub(super) fn check_inputs_lack_archive(submission: &Submission, archive: &str) -> Result<()> {
+    let found = submission.source.paths().iter().find(|input| would_be_read(archive, input));
+    found.map_or(Ok(()), |input| {
+        let problem = format!(
+            "it holds the archive {archive}, whose models would be read as rows; name the data's own \
+             files or folders, or move the archive"
+        );
+        Err(Error::bad_input(problem).at(input))
+    })
+}
+
+/// Whether a listing of `input` reaches the files in `folder`.
+fn would_be_read(folder: &str, input: &str) -> bool {
+    let [folder, input] = [folder, input].map(usual_spelling);
+    let below = Path::new(&*folder).strip_prefix(&*input);
+    below.is_ok_and(|it| !it.iter().any(|name| is_bookkeeping(&name.to_string_lossy())))
 }
 
 /// Fails if another job is still to put its answers in the folder `out`, or above or below it.

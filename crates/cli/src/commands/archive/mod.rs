@@ -65,6 +65,22 @@ impl ArchiveOption {
         self.0.as_ref().map(Path::new) == policy.archive.as_ref().map(Path::new)
     }
 
+    /// Returns a function that takes back the mark which [`Self::choose`] makes, if the cluster has refused the folder.
+    pub fn undo_on_refusal(&self) -> impl FnOnce(&Error) + use<> {
+        let folder = self.0.as_ref().filter(|it| !address::is_address(it)).map(PathBuf::from);
+        let unmarked = folder.filter(|it| read_mark(it) == Ok(None));
+        let unmarked = unmarked.map(|it| (it.exists(), it));
+        move |error| {
+            let is_refused = matches!(error.kind, ErrorKind::BadInput | ErrorKind::Denied);
+            if let Some((existed, folder)) = unmarked.filter(|_| is_refused) {
+                let _ = fs::remove_file(folder.join(MARK));
+                if !existed {
+                    let _ = fs::remove_dir(folder);
+                }
+            }
+        }
+    }
+
     /// Returns the change that chooses the archive which is at this address now.
     ///
     /// A folder that has no mark gets one, unless the policy has it as its archive or as a former one: it

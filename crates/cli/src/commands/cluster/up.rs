@@ -92,7 +92,10 @@ pub fn run(mut args: Args, folder: &Path, global: &Global) -> Result<()> {
         let policy = client.users().await?.1;
         match archive.is_in(&policy) {
             true => Ok(()),
-            false => client.change(archive.choose(&policy)).await.map(drop),
+            false => {
+                let undo = archive.undo_on_refusal();
+                client.change(archive.choose(&policy)).await.map(drop).inspect_err(undo)
+            }
         }
     })?;
     report(&cluster, global)
