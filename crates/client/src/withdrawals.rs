@@ -2,19 +2,48 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use futures::{StreamExt, stream};
 use rotamax_base::{Error, ErrorKind, Result};
-use rotamax_wire::{GetCluster, GetWithdrawals, NodeName, Withdrawal};
+use rotamax_wire::{GetCluster, GetWithdrawals, NodeName, NodeView, NoteWithdrawals, Withdrawal};
 
 use crate::{Client, client::ASK_LIMIT};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// By now every node has the list or has stopped trusting its own, however many others have gone down since.
 const LONGEST_SPREAD: Duration = Duration::from_secs(80);
+const NODES_ASKED_AT_ONCE: usize = 8;
+/// A node's credentials may be on a mount that hangs.
+const LONGEST_NOTING: Duration = Duration::from_secs(20);
 
 impl Client {
     /// Returns the user's latest withdrawals.
     pub async fn withdrawals_of(&self, user: &str) -> Result<Vec<Withdrawal>> {
         Ok(self.ask(GetWithdrawals { user: user.to_owned() }).await?.made)
+    }
+
+    /// Returns once some node has saved these withdrawals of a user among its credentials. If none can, it fails
+    /// with one node's reason.
+    pub async fn have_withdrawals_noted(&self, user: &str, made: &[Withdrawal]) -> Result<()> {
+        let nodes = self.ask(GetCluster).await?.nodes;
+        let ask = async |node: &NodeView| {
+            let call = self.dialer.call(&node.spec.peer, NoteWithdrawals { user: user.to_owned() });
+            let noted = self.runtime.within(LONGEST_NOTING, call).await;
+            let check = |noted: Vec<_>| match made.iter().all(|it| noted.contains(it)) {
+                true => Ok(()),
+                false => Err(Error::unavailable("it has another list of the users")),
+            };
+            noted.and_then(check).map_err(|error| error.at(&node.spec.peer.name))
+        };
+        let calls = nodes.iter().filter(|it| it.up).map(ask);
+        let mut replies = stream::iter(calls).buffer_unordered(NODES_ASKED_AT_ONCE);
+        let mut reason = Error::unavailable("no node is up");
+        while let Some(reply) = replies.next().await {
+            match reply {
+                Ok(()) => return Ok(()),
+                Err(error) => reason = error,
+            }
+        }
+        Err(reason)
     }
 
     /// Returns once no node accepts the user's withdrawn certificates. It tells `on_wait` of each node that it

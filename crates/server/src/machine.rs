@@ -85,10 +85,8 @@ impl Machine for ThisMachine {
         Box::pin(run_writer(NOTES_COMMAND, task))
     }
 
-    fn note_withdrawals(&self, withdrawals: &[Withdrawal]) {
-        if let Some(Err(error)) = self.withdrawals.as_ref().map(|it| it.add(withdrawals)) {
-            tracing::warn!("cannot note a revocation among the credentials: {error}");
-        }
+    fn note_withdrawals(&self, withdrawals: &[Withdrawal]) -> Result<()> {
+        self.withdrawals.as_ref().map_or(Ok(()), |it| it.add(withdrawals))
     }
 
     fn withdrawals(&self) -> Vec<Withdrawal> {

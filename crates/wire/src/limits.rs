@@ -85,6 +85,7 @@ impl Request {
                     ScoreWork::SquaredNorms => Ok(()),
                 }
             }
+            Self::NoteWithdrawals(it) => UserCertificate::check_name(&it.user),
             // The other requests are accepted from nodes only.
             _ => Ok(()),
         }

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClientRequest, ClientResponse, DiskPositions, Durability, FencingToken, HandOff, HandOffReply,
-    Hello, LogPosition, NodeName, Object, Peer, Pin, RecoverOptions, Recovery, Score, Scores,
-    Timeouts, Welcome, Withdrawal,
+    Hello, LogPosition, NodeName, NoteWithdrawals, Object, Peer, Pin, RecoverOptions, Recovery,
+    Score, Scores, Timeouts, Welcome, Withdrawal,
 };
 
 request_enum! {
@@ -31,6 +31,7 @@ request_enum! {
         HandOff -> HandOffReply,
         Ping -> (),
         Summon -> (),
+        NoteWithdrawals -> Vec<Withdrawal>,
     }
 }
 

@@ -47,6 +47,13 @@ pub struct GetWithdrawals {
     pub user: String,
 }
 
+/// Has a node note the withdrawals that its own list shows for a user. It replies with them once they are saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteWithdrawals {
+    /// The user's name.
+    pub user: String,
+}
+
 /// The reply to [`GetWithdrawals`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Withdrawals {

@@ -91,7 +91,9 @@ pub trait Machine: Send + Sync + 'static {
     fn admit_keys(&self, _certificates: &[Digest]) {}
 
     /// Notes withdrawals where a restore of the node's folder leaves them alone. It blocks.
-    fn note_withdrawals(&self, _withdrawals: &[Withdrawal]) {}
+    fn note_withdrawals(&self, _withdrawals: &[Withdrawal]) -> Result<()> {
+        Ok(())
+    }
 
     /// Returns those that have been noted. It blocks.
     fn withdrawals(&self) -> Vec<Withdrawal> {

@@ -323,6 +323,14 @@ impl Node {
                 follower.note_summons(it.leader.clone(), it.revision);
                 Ok(Responder::new(connection, &it).reply(Ok(())).await?)
             }
+            Request::NoteWithdrawals(it) => {
+                let mut connection = Responder::new(connection, &it);
+                let note = async {
+                    let _turn = self.intake.await_short_turn(caller.name()).await;
+                    follower.note_withdrawals_of(&it.user).await
+                };
+                Box::pin(reply_with(&mut connection, note)).await
+            }
             Request::Ask(mut it) => {
                 let mut connection = Responder::new(connection, &it);
                 // Callers that are not known have one share between them, whatever they are called.
@@ -474,7 +482,7 @@ impl Node {
 /// Returns whether the request must be refused when it comes from a client.
 fn is_for_nodes_only(request: &Request) -> bool {
     match request {
-        Request::ReadRanges(_) => false,
+        Request::ReadRanges(_) | Request::NoteWithdrawals(_) => false,
         Request::Score(it) => it.relayed_for.is_some(),
         Request::Ask(Ask { passed_on_for, .. }) => passed_on_for.is_some(),
         Request::WriteObject(WriteObject { pin, sender, .. }) => {

@@ -3,9 +3,7 @@ with his own connection file. A backup from before is then restored as the manua
 present credentials folder.
 
 Right: Ann stays out, as she does if the folder can be written (the control), or `user revoke` has
-said that it could not be noted."""
-
-# May not show: its restore has fixed waits, which a busy machine can outlast.
+failed, and said that it could not be noted."""
 
 import time
 
@@ -38,7 +36,8 @@ def readmitted(name, is_read_only):
     for node in cluster.nodes:
         sh("cp", "-a", f"{name}-{node}.backup", cluster.dir(node))
     cluster.use_etcd(), cluster.start(), time.sleep(4)
-    until(lambda: cluster.recover().status == 0, 60) or no_case("the recovery failed")
+    is_recovered = until(lambda: cluster.recover().status == 0 and cluster.status(), 180)
+    is_recovered or no_case("the recovery failed")
     cluster.wait_for(3), time.sleep(2)
     is_in = attempt("jobs", "--cluster", ann).status == 0
     logged = [line for line in cluster.log(0).splitlines() if "revoc" in line or "withdraw" in line]
@@ -49,9 +48,9 @@ def readmitted(name, is_read_only):
 if readmitted("control", False)[0]:
     no_case("control: Ann is back")
 is_in, revoked, logged = readmitted("case", True)
-if is_in and revoked.status == 0 and "note" not in revoked.err:
+if is_in and (revoked.status == 0 or "note" not in revoked.err):
     bug(
-        f"Ann is served again; `user revoke` had ended with 0 and said {revoked.err!r}; the "
-        f"node's log has {logged[:1]}"
+        f"Ann is served again; `user revoke` had ended with {revoked.status} and said "
+        f"{revoked.err!r}; the node's log has {logged[:1]}"
     )
 right("Ann stays out, or the admin was told")

@@ -10,7 +10,7 @@ use rotamax_base::{ByteSize, Error, ErrorKind, Result, text_table};
 use rotamax_client::Blocking;
 use rotamax_server::WithdrawalNotes;
 use rotamax_transport::{ConnectionFile, Credentials, Role};
-use rotamax_wire::{AdminChange, UserView};
+use rotamax_wire::{AdminChange, UserView, Withdrawal};
 use serde_json::json;
 
 use crate::{
@@ -111,8 +111,8 @@ fn credentials_in(folder: &Path) -> Credentials {
     if inside.exist() { inside } else { Credentials::at(folder) }
 }
 
-/// If a certificate of the user has been revoked or replaced, notes that among the operator's credentials, and
-/// waits until it holds everywhere.
+/// If a certificate of the user has been revoked or replaced, waits until that holds everywhere, and would outlast
+/// a restore.
 fn complete_withdrawal(
     cluster: &Blocking,
     name: &str,
@@ -122,9 +122,7 @@ fn complete_withdrawal(
     if withdrawals.is_empty() {
         return Ok(());
     }
-    if let Some(Err(error)) = credentials.map(|it| WithdrawalNotes::of(it).add(&withdrawals)) {
-        warn_of(&format!("cannot note the revocation among the credentials: {error}"));
-    }
+    let is_noted = note_among(credentials, &withdrawals);
     let mut has_said = false;
     cluster.run(cluster.await_withdrawals(name, |node| {
         if !std::mem::replace(&mut has_said, true) {
@@ -132,7 +130,41 @@ fn complete_withdrawal(
                 "{node} does not answer, so this waits about a minute, until it can serve no user"
             ));
         }
-    }))
+    }))?;
+    if is_noted { Ok(()) } else { note_on_a_node(cluster, name, &withdrawals) }
+}
+
+/// A user's record has only the last certificate that was replaced, so that one must be noted before the next.
+fn note_earlier_withdrawals(
+    cluster: &Blocking,
+    name: &str,
+    credentials: &Credentials,
+) -> Result<()> {
+    match cluster.run(cluster.withdrawals_of(name)) {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
+        Ok(made) if note_among(Some(credentials), &made) => Ok(()),
+        Ok(made) => note_on_a_node(cluster, name, &made),
+    }
+}
+
+/// Returns whether the withdrawals are now saved among the operator's credentials.
+fn note_among(credentials: Option<&Credentials>, withdrawals: &[Withdrawal]) -> bool {
+    let warn = |error: &Error| {
+        warn_of(&format!("cannot note the revocation among the credentials: {error}"));
+    };
+    credentials.is_some_and(|it| WithdrawalNotes::of(it).add(withdrawals).inspect_err(warn).is_ok())
+}
+
+fn note_on_a_node(cluster: &Blocking, name: &str, withdrawals: &[Withdrawal]) -> Result<()> {
+    cluster.run(cluster.have_withdrawals_noted(name, withdrawals)).map_err(|reason| {
+        let problem = format!(
+            "the former certificate of {name} is refused for now, but no node could note that among its \
+             credentials, so restoring a backup would undo it ({reason}). Let a node write there, or use a \
+             connection file that lies in your own credentials folder, and run the command again"
+        );
+        Error::new(ErrorKind::Io, problem)
+    })
 }
 
 fn add(args: AddArgs, global: &Global) -> Result<()> {
@@ -162,6 +194,7 @@ fn add(args: AddArgs, global: &Global) -> Result<()> {
         // A repeat of the request would come with the very certificate that it had just replaced.
         return Err(Error::bad_input("to replace your own certificate, add --as-operator"));
     }
+    note_earlier_withdrawals(&cluster, &args.name, &credentials)?;
     // The file is written first, so that nobody's certificate is replaced by one that was not saved.
     ConnectionFile { nodes: own.nodes, tls: Some(identity) }.save(&args.out)?;
     let added =

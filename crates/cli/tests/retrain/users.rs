@@ -285,3 +285,29 @@ fn an_etcd_members_third_port_answers_members_and_no_client() {
     probe(Role::Etcd).unwrap();
     probe(Role::Client).unwrap_err();
 }
+
+#[test]
+fn a_withdrawal_is_confirmed_only_once_it_is_noted_among_the_credentials() {
+    let cluster = Cluster::start(TINY, 2, "--memory 64MiB");
+    for (name, options) in [("ann", ""), ("bob", "--admin"), ("cat", "")] {
+        add_user(&cluster, name, options);
+    }
+    // Not even root can write a note while a file has the folder's name.
+    let notes = cluster.path("cluster/credentials/revoked");
+    fs::write(&notes, "").unwrap();
+    let revoke = "user revoke ann --cluster bob.toml";
+    let renew = |out: &str| format!("user add cat --credentials cluster --out {out}");
+    for line in [revoke, &renew("second.toml"), &renew("third.toml")] {
+        let error = cluster.error(1, line);
+        assert!(error.contains("restoring a backup would undo it"), "{line}: {error}");
+    }
+    assert!(cluster.error(1, "jobs --cluster ann.toml").contains("has been revoked"));
+    // A third certificate would have pushed the first out of the records before it was noted.
+    cluster.text("jobs --cluster second.toml");
+
+    fs::remove_file(&notes).unwrap();
+    cluster.text(revoke);
+    cluster.text(&renew("third.toml"));
+    let is_note = |it: &fs::DirEntry| it.path().extension().is_some_and(|it| it == "json");
+    assert_eq!(fs::read_dir(&notes).unwrap().flatten().filter(is_note).count(), 3);
+}

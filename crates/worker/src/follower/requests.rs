@@ -192,8 +192,22 @@ impl Follower {
         let news = Vec::from_iter(changed.flat_map(|it| Withdrawal::of_user(cluster, users, it)));
         if !news.is_empty() {
             let machine = self.machine.clone();
-            self.runtime.spawn_blocking(Box::new(move || machine.note_withdrawals(&news)));
+            self.runtime.spawn_blocking(Box::new(move || {
+                if let Err(error) = machine.note_withdrawals(&news) {
+                    tracing::warn!("cannot note a revocation among the credentials: {error}");
+                }
+            }));
         }
+    }
+
+    /// Answers [`rotamax_wire::NoteWithdrawals`]. The caller gives only a name, so it can have nothing noted
+    /// that the leader has not decided.
+    pub async fn note_withdrawals_of(&self, name: &str) -> Result<Vec<Withdrawal>> {
+        let users = self.state().users.clone().unwrap_or_default();
+        let user = self.store.cluster().zip(users.get(name));
+        let made = user.map_or(Vec::new(), |(id, user)| Withdrawal::of_user(id, &users, user));
+        let machine = self.machine.clone();
+        self.runtime.blocking(move || machine.note_withdrawals(&made).map(|()| made)).await
     }
 
     async fn why_no_leader(&self) -> Error {
