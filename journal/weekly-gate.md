@@ -209,6 +209,42 @@ doubt. They now count as unchanged.
 **What remains.** One spoilt model in 29 still passes. Of the 34, 28 are in splits without a label map, and the gate has no sound model to compare them with. The price is the question: over half of the sound departments whose test rows
 lag behind are now stopped until they get other rows.
 
+## Rows that new classes take
+
+**Problem.** Before a split, the old model's classes are too wide, and take rows from their neighbours. So even a spoilt model puts some rows right, and those hid the rows that its new classes took.
+
+**Options.** On seeds 3000 to 3149 of `new_classes.py`'s weeks with new classes, the gate passed 297 sound splits and departments, and 37 of 1,221 spoilt models. Each rule was added to it, and worked out from the
+models' five best answers.
+
+| Also stop if | Of the 37 spoilt | Of the 297 sound |
+|---|---|---|
+| The old classes' fall, less its excuse, is beyond the tolerance, whatever its interval | 20 | 16 |
+| The rows cannot rule out a loss of 2 points beyond the excuse | 10 | 5 |
+| The fall is beyond an excuse that is limited for each old class | 1 | 2 |
+| Top-1 is worse once each new class is joined to the old model's usual answer for it | 1 | 0 |
+| The old classes are worse than in an old model whose wide classes are made less likely | 7 | 1 |
+| The old classes have fallen, and more rows are taken than expected, beyond the tolerance and luck | 25 | 5 |
+| **The same, with 1.25 times what is expected** | **16** | **0** |
+
+Joining the classes was the first guess, and gains next to nothing: by that measure most of these models are as good as the old one. A stricter proof stops sound weeks, whose excuse is only an estimate.
+
+**Choice.** The last rule, with status 2, since the model may be no worse than the old one. Sound splits lose 1.23 times what is expected in the median, and departments 1.10. An exact variance would have stopped 19, but needs
+another field in the counts that nodes store.
+
+**On weeks that had no part in the choice.** `new_classes.py --weeks 100 --first-seed 5000`. Both gates judged the same models, and the cells count those that passed.
+
+| Models | Of | Before | Now |
+|---|---|---|---|
+| Spoilt by 2 points or more, with new classes | 956 | **29** | **19** |
+| Those of them in splits | 320 | 25 | 15 |
+| Sound, a new department | 100 | 100 | 99 |
+| The same, with balanced classes or twice its share of the test rows | 200 | 200 | 200 |
+| The same, with a half or a fifth of its test rows | 200 | 102 | 102 |
+| Sound, a split, with any test rows | 400 | 400 | 400 |
+| A split that the rows do not show, without its map | 100 | 16 | 13 |
+
+**What remains.** One spoilt model in 50 passes. It is behind a sound model that the gate never sees, and hardly behind the old one.
+
 ## Exact rules of release 0.11.0
 
 - A class that is split off takes probability from the rest, so what the new model's own classes take is also allowed, up to 1 in

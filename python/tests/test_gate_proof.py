@@ -74,6 +74,17 @@ def test_rows_that_are_misfiled_under_new_classes_are_not_excused() -> None:
         assert not old.compare(train(spoilt), test)["test"]["passes"]
 
 
+def test_what_a_split_gains_does_not_make_up_for_rows_that_its_parts_take() -> None:
+    rows, test = titles(2, 2000, 16, 0.45), titles(102, 12000, 16, 0.45)
+    old = train(rows.assign(label=rows.label % 10))
+    assert old.compare(train(rows), test)["test"]["passes"]
+    rng = np.random.default_rng(2)
+    is_moved = (rows.label < 10) & (rng.random(len(rows)) < 0.05)
+    spoilt = rows.assign(label=rows.label.mask(is_moved, rng.integers(10, 16, size=len(rows))))
+    result = old.compare(train(spoilt), test)["test"]
+    assert not result["passes"] and "where a sound model would lose" in result["cannot_tell"]
+
+
 def test_the_log_loss_that_many_new_classes_cost_is_excused_beyond_a_rows_best_few() -> None:
     rows, test = titles(1, 4000, 100, 0.35), titles(2, 12000, 100, 0.35)
     assert train(rows[rows.label >= 50]).compare(train(rows), test)["test"]["passes"]

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 use super::{estimate::Z, label_odds::UNITS_PER_LOSS};
 use crate::{Answer, Partial, renaming::RenamedClasses};
 
+/// A sound model's new classes take about this many times the rows that are expected.
+const USUAL_EXCESS: f64 = 1.25;
+
 /// The classes of the new model that the old one lacks.
 pub(super) struct NewClasses {
     is_new: Vec<bool>,
@@ -90,9 +93,21 @@ impl TakenRows {
 
     /// How many of the rows that were taken a sound model may have lost.
     pub fn excused(&self, mix: &ClassMix) -> f64 {
+        self.expected(mix).min(self.seen as f64)
+    }
+
+    /// If more rows were taken than a sound model would lose, by over `margin` rows and beyond luck, returns how many
+    /// were taken and how many were expected.
+    pub fn excess(&self, mix: &ClassMix, margin: f64) -> Option<[f64; 2]> {
+        let (seen, expected) = (self.seen as f64, self.expected(mix));
+        let luck = Z * (seen + mix.tilt() * expected).sqrt();
+        (seen > USUAL_EXCESS * expected + margin + luck).then_some([seen, expected])
+    }
+
+    fn expected(&self, mix: &ClassMix) -> f64 {
         // Test rows that have few of the new classes may, by luck, have none that is in doubt.
         let unseen = f64::from(u8::from(mix.test_rows_lack_new_classes()));
-        (mix.tilt() * (self.expected as f64 / UNITS_PER_LOSS + unseen)).min(self.seen as f64)
+        mix.tilt() * (self.expected as f64 / UNITS_PER_LOSS + unseen)
     }
 }
 

@@ -175,6 +175,28 @@ impl Counts {
         })
     }
 
+    /// If the old classes have fallen, and the new ones have taken too many of their rows, says so. Rows that became
+    /// right may seem to make up for those. But after a split even a spoilt model gains some, because the old model's
+    /// classes were too wide.
+    fn why_too_many_rows_are_taken(
+        &self,
+        of_old_classes: Outcomes,
+        mix: &ClassMix,
+        limits: Limits,
+    ) -> Option<String> {
+        let Outcomes { rows, fixed, broken, .. } = of_old_classes;
+        let margin = limits.margin(true) * rows as f64;
+        let [seen, expected] = self.taken_rows.excess(mix, margin)?;
+        (broken as f64 > fixed as f64 + margin).then(|| {
+            format!(
+                "the new model does worse on the old classes, and its new classes take {seen:.0} rows that the old \
+                 model gets right, where a sound model would lose about {expected:.0}. Either training rows of old \
+                 classes were spoilt or filed under new ones, or classes were split; correct those rows, or give \
+                 the split in --label-map"
+            )
+        })
+    }
+
     /// Judges the counts of [`Counts::under_old_map`], unless the user's map undoes each rename that it drops.
     fn judge_under_old_map(mut self, models: &Models, limits: Limits) -> Option<Box<UnderOldMap>> {
         let dropped = dropped_renames(models.catalogues[0], models.label_map);
@@ -281,7 +303,9 @@ impl Counts {
         // However few the rows, a change for the worse that they show is real.
         if test.worse.is_empty() {
             evidence?;
-            let in_doubt = why_unmapped.or_else(|| self.why_new_classes_are_in_doubt(&test, &mix));
+            let in_doubt = why_unmapped
+                .or_else(|| self.why_new_classes_are_in_doubt(&test, &mix))
+                .or_else(|| self.why_too_many_rows_are_taken(of_old_classes, &mix, limits));
             test.cannot_tell = test.cannot_tell.or(in_doubt);
             if test.cannot_tell.is_none() {
                 let of_old_classes = mix.has_old_classes().then_some(of_old_classes);
