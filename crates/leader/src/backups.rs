@@ -17,6 +17,10 @@ use crate::{cluster::Cluster, membership::Member, tasks::TaskHandle};
 
 /// A node moves at most this many objects at once, and only as many as fit beside its slices.
 const MOST_MOVES_OF_A_NODE: u64 = 8;
+/// The store also has the records, whose requests would wait behind a flood of backups. So only this many are under way,
+/// or one for this many nodes if that is more, unless a node is leaving.
+const USUAL_BACKUPS_AT_ONCE: usize = 48;
+const NODES_FOR_A_BACKUP: usize = 8;
 /// After this many failures to restore an object, it is computed again instead.
 const MOST_FAILURES: u32 = 8;
 /// A new leader takes nothing for lost for up to this many failure timeouts, while it has no listing.
@@ -94,8 +98,9 @@ impl Backups {
 
     /// Starts the next moves in place of those that have ended.
     pub fn advance(&mut self, cluster: &mut Cluster) {
-        if !self.moves.is_empty() {
-            self.collect(cluster);
+        let under_way = self.moves.len();
+        self.collect(cluster);
+        if self.moves.len() < under_way {
             self.start_moves(cluster);
         }
     }
@@ -234,12 +239,17 @@ impl Backups {
     fn start_moves(&mut self, cluster: &mut Cluster) {
         let mut running = BTreeMap::<NodeName, u64>::new();
         self.moves.values().for_each(|(node, _)| *running.entry(node.clone()).or_default() += 1);
+        let most_backups = most_backups(cluster);
+        // The nodes share those places evenly, so that no link has to carry them all.
+        let own_backups = most_backups.div_ceil(self.queues.len().max(1)) as u64;
         self.queues.retain(|node, queue| {
             let Some(member) = cluster.members.get(node).filter(|it| it.up) else { return false };
-            let mut places =
-                most_moves(member).saturating_sub(running.get(node).map_or(0, |it| *it));
-            while places > 0
-                && let Some((direction, object)) = queue.pop_front()
+            let (places, mut running) = (most_moves(member), running.get(node).map_or(0, |it| *it));
+            while running < places
+                && let Some((direction, object)) = queue.pop_front_if(|it| {
+                    matches!(it.0, Direction::Restore)
+                        || (running < own_backups && self.moves.len() < most_backups)
+                })
             {
                 let task = match direction {
                     _ if self.moves.contains_key(&object) => continue,
@@ -253,7 +263,7 @@ impl Backups {
                     }
                 };
                 self.moves.insert(object, (node.clone(), task));
-                places -= 1;
+                running += 1;
             }
             !queue.is_empty()
         });
@@ -286,6 +296,13 @@ impl Backups {
             let task = cluster.start(&node, RemoveBackups(garbage.clone()), 0);
             (garbage, task)
         });
+    }
+}
+
+fn most_backups(cluster: &Cluster) -> usize {
+    match cluster.members.up().any(|it| it.leaving.is_some()) {
+        true => usize::MAX,
+        false => USUAL_BACKUPS_AT_ONCE.max(cluster.members.len() / NODES_FOR_A_BACKUP),
     }
 }
 

@@ -146,6 +146,9 @@ pub(crate) struct CommittedEpochs {
     pub backup: EpochsInBackup,
 }
 
+/// A job's last epoch waits for this many failure timeouts before it is backed up.
+const TIMEOUTS_BEFORE_THE_LAST_BACKUP: u32 = 8;
+
 /// The epochs whose weights the store of backups has or is getting. Their lists of class blocks are kept.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct EpochsInBackup {
@@ -153,6 +156,8 @@ pub(crate) struct EpochsInBackup {
     whole: Option<u32>,
     /// A later one, whose weights stay on the nodes until it is whole too.
     pub begun: Option<u32>,
+    /// When this leader first found the job ended.
+    ended_at: Option<Duration>,
 }
 
 impl CommittedEpochs {
@@ -202,8 +207,15 @@ impl CommittedEpochs {
     /// Chooses the epoch to back up, and returns the objects that the store should have, the most urgent first.
     ///
     /// An epoch that has been begun is finished, or else none might ever be whole. The one before it stays until then.
-    pub fn plan_backup(&mut self, cluster: &Cluster) -> Vec<Object> {
+    ///
+    /// Once a run's job `has_ended`, its model is written, often to the same store, and the run is then over. So the last
+    /// epoch is begun only if that takes long, or a node is leaving.
+    pub fn plan_backup(&mut self, cluster: &Cluster, has_ended: bool) -> Vec<Object> {
         let Cluster { replicas, members, .. } = cluster;
+        let ended_at = self.backup.ended_at.or(has_ended.then_some(cluster.now));
+        let wait = TIMEOUTS_BEFORE_THE_LAST_BACKUP * cluster.timeouts.failure_timeout;
+        let can_wait = ended_at.is_some_and(|it| cluster.now < it + wait)
+            && members.up().all(|it| it.leaving.is_none());
         let blocks = |epoch: Option<u32>| {
             let listed = epoch.and_then(|it| self.epoch(it)).into_iter().flat_map(|it| &it.blocks);
             listed.map(|block| block.object)
@@ -220,10 +232,12 @@ impl CommittedEpochs {
                 && !members.up().any(|it| members.is_crowded(it))
         };
         let last = Some(self.last_epoch()).filter(|&last| last > whole.unwrap_or(0));
-        let begun = self.backup.begun.filter(can_finish).or(last);
-        let normalizers = self.epochs.iter().flat_map(|it| &it.normalizers).map(|it| it.object);
+        let begun = self.backup.begun.filter(can_finish).or(last.filter(|_| !can_wait));
+        let waits = can_wait && last.is_some() && begun != last;
+        let epochs = &self.epochs[..self.epochs.len() - usize::from(waits)];
+        let normalizers = epochs.iter().flat_map(|it| &it.normalizers).map(|it| it.object);
         let objects = normalizers.chain(blocks(whole)).chain(blocks(begun)).collect();
-        self.backup = EpochsInBackup { whole, begun };
+        self.backup = EpochsInBackup { whole, begun, ended_at };
         objects
     }
 

@@ -559,9 +559,10 @@ impl Job {
     /// Asks for backups of all that it would take longer to make again than to read its files.
     fn plan_backup(&mut self, cluster: &Cluster, desired: &mut DesiredObjects) {
         if cluster.replicas.backed_up().is_on {
+            let has_ended = !self.is_active();
             desired.backups.extend(self.scheduled_objects());
             desired.backups.extend(self.parent.iter().flat_map(ParentRecord::objects));
-            desired.backups.extend(self.committed_epochs.plan_backup(cluster));
+            desired.backups.extend(self.committed_epochs.plan_backup(cluster, has_ended));
             if let Some(data) = &self.data {
                 desired.backups.extend(data.catalogue.iter().chain([&data.stats, &data.order]));
             }

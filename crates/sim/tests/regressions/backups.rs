@@ -52,6 +52,30 @@ fn machines_that_are_all_given_notice_leave_their_last_epoch_behind() {
 }
 
 #[test]
+fn the_last_epoch_leaves_the_store_to_the_model_unless_the_machines_are_given_notice() {
+    on_many_seeds(|| async {
+        let (cluster, job) = job_under_way().await;
+        as_soon_as("the last epoch is committed", async || counter(job) == EPOCHS_BEFORE + 30)
+            .await;
+        let last = records(job).unwrap().normalizers.into_values().last().unwrap()[0].object.digest;
+        let is_stored = || {
+            let mut is_stored = false;
+            record_store::edit_backups(|name, _| {
+                is_stored |= name.starts_with(&last.to_string());
+                true
+            });
+            is_stored
+        };
+        sleep(seconds(5)).await;
+        assert!(!is_stored());
+        let notices =
+            cluster.nodes().into_iter().map(|node| cluster.give_notice(node, seconds(10)));
+        assert!(join_all(notices).await.iter().all(Option::is_some), "a node had to be killed");
+        assert!(is_stored());
+    });
+}
+
+#[test]
 fn backups_that_are_damaged_or_missing_are_computed_again() {
     on_many_seeds(|| async {
         let (cluster, job) = job_under_way().await;
