@@ -168,6 +168,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [backups.md](backups.md) | A run copies its committed epochs to its state, and new machines go on from there. |
 | [models-in-buckets.md](models-in-buckets.md) | How a model is replaced atomically in a bucket. |
 | [who-decides-a-run.md](who-decides-a-run.md) | Only the job's verdict ends a run, followers write its model, and they hear of it through their sessions. |
+| [writing-the-model.md](writing-the-model.md) | A large model has many small files, which all of a run's nodes write, partly while the job trains. |
 | [shared-publishing.md](shared-publishing.md) | A run's nodes each write some of the model's files, and a failed share drops the whole draft. |
 | [bad-rows.md](bad-rows.md) | Every cluster skips the same unreadable rows, and reports their true lines. |
 | [reading.md](reading.md) | How fast text and decimal numbers are read, and how small a part of ingest that is. |

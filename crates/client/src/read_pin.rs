@@ -164,15 +164,15 @@ impl ReadPin {
     pub async fn class_block(&self, index: usize) -> Result<ClassBlock> {
         let what = format!("class block {index}");
         // A block's digest is its object's, which `fetch` checks.
-        let block = ClassBlock::from_buffer(self.fetch(&what, |view| &view.blocks[index]).await?)?;
-        if block.index() as usize != index {
-            return Err(Error::damaged(format!(
-                "{what} says that it is class block {}",
-                block.index()
-            )));
-        }
-        Ok(block)
+        class_block_of(index, self.fetch(&what, |view| &view.blocks[index]).await?)
     }
+}
+
+/// Opens the stored form of the class block with this index.
+pub fn class_block_of(index: usize, stored: Buffer) -> Result<ClassBlock> {
+    let block = ClassBlock::from_buffer(stored)?;
+    let other = format!("class block {index} says that it is class block {}", block.index());
+    (block.index() as usize == index).then_some(block).ok_or_else(|| Error::damaged(other))
 }
 
 /// Keeps telling the leader that this epoch is being read, so that it outlasts a pause of this

@@ -1,7 +1,7 @@
 //! The work folder in `.MODEL.resume`, which holds what an interrupted job needs in order to resume.
 //!
 //! ```text
-//! normalizers-E       for every finished epoch: the file that the model will link to
+//! normalizers-E[-N]   for every finished epoch: the files that the model will link to
 //! checkpoint/         a model's folder with the class blocks of one epoch, and the job's progress
 //! ```
 //!
@@ -21,7 +21,7 @@ use rotamax_algorithm::{
 };
 use rotamax_base::{Digest, Error, Result, guard::WorkFolder};
 use rotamax_model::{
-    Durability, Folder, ModelWriter, NormalizerReader, NormalizerWriter, SavedBlocks,
+    Division, Durability, Folder, ModelWriter, NormalizerReader, NormalizerWriter, SavedBlocks,
 };
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +65,7 @@ struct Progress {
     epochs: Vec<EpochReport>,
     /// The hash of the held-out rows that the epochs' figures are from.
     held_out: Option<Digest>,
-    /// The hash of each epoch's file of normalizers.
+    /// The hash of each file of normalizers, epoch after epoch.
     normalizers: Vec<Digest>,
     /// Whether this checkpoint was synced. Once one has been, each that replaces it must be too.
     is_synced: bool,
@@ -76,6 +76,7 @@ struct Progress {
 pub(crate) struct Checkpoint<'a> {
     work: WorkFolder,
     schedule: &'a Schedule,
+    division: Division,
     /// The progress so far. Its `epochs` are those that are saved, but later epochs' normalizers
     /// may have been written too.
     progress: Progress,
@@ -111,8 +112,9 @@ impl<'a> Checkpoint<'a> {
     ) -> Result<(Self, Vec<EpochReport>)> {
         let work = WorkFolder::beside(model, RESUME, is_ours)?;
         let (epochs, normalizers, is_synced) = Default::default();
+        let division = Division::of(&identity.config, schedule);
         let progress = Progress { identity, epochs, held_out, normalizers, is_synced };
-        let mut checkpoint = Self { work, schedule, progress };
+        let mut checkpoint = Self { work, schedule, division, progress };
         if checkpoint.work.path().join(CHECKPOINT).exists() {
             match checkpoint.load().map_err(|error| checkpoint.explain(error)) {
                 Ok(progress) => checkpoint.progress = progress,
@@ -140,8 +142,13 @@ impl<'a> Checkpoint<'a> {
             progress.epochs.iter_mut().for_each(|epoch| epoch.validation = None);
         }
         saved.verify()?;
-        let check = |(index, &digest)| self.open_normalizers(index as u32 + 1, digest).map(drop);
-        progress.normalizers.par_iter().enumerate().try_for_each(check).map(|()| progress)
+        let paths = Vec::from_iter(self.paths_up_to(progress.epochs.len()));
+        if paths.len() != progress.normalizers.len() {
+            return Err(Error::damaged("it has other files of normalizers"));
+        }
+        let check =
+            |(path, &digest): (&PathBuf, _)| NormalizerReader::check_file(path, digest).map(drop);
+        paths.par_iter().zip(&progress.normalizers).try_for_each(check).map(|()| progress)
     }
 
     /// Makes an error from any of these methods fit to show.
@@ -156,24 +163,26 @@ impl<'a> Checkpoint<'a> {
 
     /// Opens the normalizers that a finished epoch ended with.
     pub fn normalizers(&self, epoch: u32) -> Result<NormalizerReader> {
-        self.open_normalizers(epoch, self.normalizer_file(epoch).1)
+        NormalizerReader::open(&self.normalizer_files(epoch), self.division)
     }
 
-    /// Returns the path and the hash of a finished epoch's file of normalizers.
-    pub fn normalizer_file(&self, epoch: u32) -> (PathBuf, Digest) {
-        (self.normalizers_path(epoch), self.progress.normalizers[epoch as usize - 1])
+    /// Returns the path and the hash of each of a finished epoch's files of normalizers.
+    pub fn normalizer_files(&self, epoch: u32) -> Vec<(PathBuf, Digest)> {
+        let first = (epoch - 1) * self.division.normalizer_files();
+        let digests = self.progress.normalizers[first as usize..].iter().copied();
+        self.paths_of(epoch).zip(digests).collect()
     }
 
     /// Writes the normalizers that an epoch has ended with. Call it for each epoch in turn.
     pub fn write_normalizers(&mut self, state: &EpochState) -> Result<()> {
-        let (epoch, shape) = (self.progress.normalizers.len() + 1, self.schedule.layout().shape);
-        let mut file = NormalizerWriter::create(&self.normalizers_path(epoch as u32), shape)?;
+        let epoch = self.progress.normalizers.len() as u32 / self.division.normalizer_files() + 1;
+        let mut file = NormalizerWriter::create(self.paths_of(epoch).collect(), self.division)?;
         let pack = |&block: &u32| Ok(pack_normalizers(&(state.normalizers)(block)?));
-        let all = Vec::from_iter(0..shape.example_blocks);
+        let all = Vec::from_iter(0..self.schedule.layout().shape.example_blocks);
         for blocks in all.chunks(PACKED_PER_THREAD * state.workers) {
             map(state.workers, blocks, pack)?.iter().try_for_each(|packed| file.push(packed))?;
         }
-        self.progress.normalizers.push(file.finish()?);
+        self.progress.normalizers.extend(file.finish()?);
         Ok(())
     }
 
@@ -183,8 +192,8 @@ impl<'a> Checkpoint<'a> {
         let is_synced = self.progress.is_synced || seconds >= SECONDS_WORTH_SYNCING;
         if is_synced {
             let sync = |path: PathBuf| File::open(&path)?.sync_all();
-            let paths = (1..=epochs.len() as u32).map(|epoch| self.normalizers_path(epoch));
-            paths.par_bridge().try_for_each(sync).map_err(at(self.work.path()))?;
+            let paths = Vec::from_iter(self.paths_up_to(epochs.len()));
+            paths.into_par_iter().try_for_each(sync).map_err(at(self.work.path()))?;
         }
         let Progress { identity, held_out, normalizers, .. } = &self.progress;
         let (identity, held_out, normalizers) = (identity.clone(), *held_out, normalizers.clone());
@@ -211,20 +220,24 @@ impl<'a> Checkpoint<'a> {
     }
 
     fn remove_unsaved(&self) -> io::Result<()> {
-        let saved_epoch = self.progress.epochs.len() as u32;
-        let mut needed = Vec::from_iter((1..=saved_epoch).map(|it| self.normalizers_path(it)));
+        let saved_epoch = self.progress.epochs.len();
+        let mut needed = Vec::from_iter(self.paths_up_to(saved_epoch));
         needed.extend((saved_epoch > 0).then(|| self.work.path().join(CHECKPOINT)));
         needed.sort();
         self.work
             .remove_all_but(|path| needed.binary_search_by(|it| it.as_path().cmp(path)).is_ok())
     }
 
-    fn open_normalizers(&self, epoch: u32, digest: Digest) -> Result<NormalizerReader> {
-        NormalizerReader::open(&self.normalizers_path(epoch), digest, self.schedule.layout().shape)
+    /// Returns the paths of one epoch's files of normalizers.
+    fn paths_of(&self, epoch: u32) -> impl Iterator<Item = PathBuf> {
+        (0..self.division.normalizer_files()).map(move |number| match number {
+            0 => self.work.path().join(format!("{NORMALIZERS}{epoch}")),
+            _ => self.work.path().join(format!("{NORMALIZERS}{epoch}-{number}")),
+        })
     }
 
-    fn normalizers_path(&self, epoch: u32) -> PathBuf {
-        self.work.path().join(format!("{NORMALIZERS}{epoch}"))
+    fn paths_up_to(&self, epochs: usize) -> impl Iterator<Item = PathBuf> {
+        (1..=epochs as u32).flat_map(|epoch| self.paths_of(epoch))
     }
 }
 
@@ -248,8 +261,9 @@ fn recipe_and_epoch(work: &Path) -> Option<(u32, usize)> {
 
 /// Whether a checkpoint's folder may have an entry with this name.
 fn is_ours(name: &str) -> bool {
-    let epoch = name.strip_prefix(NORMALIZERS).and_then(|it| it.parse::<u32>().ok());
-    epoch.is_some() || [CHECKPOINT, ".checkpoint.partial"].contains(&name)
+    let are_numbers = |it: &str| it.splitn(2, '-').all(|it| it.parse::<u32>().is_ok());
+    name.strip_prefix(NORMALIZERS).is_some_and(are_numbers)
+        || [CHECKPOINT, ".checkpoint.partial"].contains(&name)
 }
 
 /// Returns where `--keep-epochs` keeps an epoch's model.

@@ -178,7 +178,7 @@ impl<'a> Outputs<'a> {
             state.write_blocks(writer)?;
             each(state.workers, epochs, |_, number| {
                 let epoch = number as u32 + 1;
-                writer.link_normalizers(epoch, history.normalizer_file(epoch), sibling)
+                writer.link_normalizers(epoch, history.normalizer_files(epoch), sibling)
             })
         };
         let (model, data_hash) = ((self.schedule, &*self.catalogue), self.data.hash());

@@ -57,10 +57,11 @@ pub use evaluate::{
 };
 pub use explain::{Contribution, explain};
 pub use folder::{
-    BlockEntry, CataloguePart, CatalogueWriter, Courier, Delivery, DenseBlock, DraftOwner,
-    Durability, Folder, LargeFile, LastCheck, Manifest, ModelDraft, ModelWriter, NormalizerReader,
-    NormalizerWriter, ParentFolder, Parts, Provenance, SavedBlocks, SharedWriter, StoredBlock,
-    Stretch, UnloadedFolder, Unpacker, bytes_moved, set_remains_aside, version_in_bucket,
+    BlockEntry, CatalogueCopy, CataloguePart, CatalogueWriter, Courier, Delivery, DenseBlock,
+    Division, DraftOwner, Durability, Folder, Manifest, ModelDraft, ModelWriter, NormalizerReader,
+    NormalizerWriter, OpenDraft, ParentFolder, Parts, Provenance, SavedBlocks, SharedFile,
+    SharedWriter, StoredBlock, Stretch, UnloadedFolder, Unpacker, bytes_moved, set_remains_aside,
+    version_in_bucket,
 };
 pub use history::{
     Entry, History, JobRequest, KeptModel, ModelStore, StoreEvent, WeekPlace, kept_in_store,

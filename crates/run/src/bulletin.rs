@@ -5,14 +5,14 @@
 use std::sync::Arc;
 
 use rotamax_base::{Digest, Error, Result};
-use rotamax_model::{Delivery, ModelDraft};
+use rotamax_client::{FileOrder, ModelOutline};
+use rotamax_model::{Delivery, ModelDraft, Stretch};
 use rotamax_server::RunningNode;
-use rotamax_wire::JobId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Trained,
-    decisions::{Share, Streak, View},
+    decisions::{Streak, View},
 };
 
 /// Why a process of a run exits.
@@ -46,19 +46,28 @@ pub(crate) enum Errand {
     Survey,
     /// Say how this machine sees the files that are pinned.
     View,
-    /// Write files of the model, or read stretches of them back.
-    Share {
-        round: u32,
-        job: JobId,
-        draft: ModelDraft,
-        share: Share,
-        /// A larger file is left to be read back in the next round.
-        most_read_back_bytes: u64,
-    },
-    /// See that this model is at `--out`, and read the files that the leader has written.
-    Witness(Digest),
+    /// Write files of the model.
+    Write(Share),
+    /// Read stretches of a draft's files back.
+    Read(ModelDraft, ModelOutline, Vec<Stretch>),
+    /// See that this model, which was that draft, is at `--out`, and read the files that the leader has written.
+    Witness(Digest, ModelDraft),
     /// See that this model is at `--out`, and read all of it.
     Inspect(Digest),
+}
+
+/// The files that one process is to write.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Share {
+    pub draft: ModelDraft,
+    /// The draft's number among the run's.
+    pub round: u32,
+    pub outline: ModelOutline,
+    pub files: Vec<FileOrder>,
+    /// A larger file is left to be read back by others.
+    pub most_read_back_bytes: u64,
+    /// Whether the job still trains. A process that has no memory to spare then delivers none of the files.
+    pub is_early: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,11 +97,11 @@ impl Post {
     /// Gives these processes errands, and all others none.
     pub fn post(
         &self,
-        id: ErrandId,
-        errands: impl IntoIterator<Item = (u64, Errand)>,
+        errands: impl IntoIterator<Item = (u64, ErrandId, Errand)>,
         streak: Option<Streak>,
     ) {
-        let errands = errands.into_iter().map(|(to, it)| (to, encode(&Bulletin::Errand(id, it))));
+        let errands =
+            errands.into_iter().map(|(to, id, it)| (to, encode(&Bulletin::Errand(id, it))));
         self.0.bulletins().post(encode(&Bulletin::Idle(streak)), errands.collect());
     }
 

@@ -8,7 +8,7 @@ use std::{ops::Deref, sync::Arc, thread::sleep, time::Duration};
 use rotamax_base::{Error, ErrorKind, Result};
 use rotamax_client::{Blocking, Data, NewJob, headline, outcome};
 use rotamax_model::ParentFolder;
-use rotamax_wire::{JobId, JobState, JobView, Source};
+use rotamax_wire::{JobId, JobState, JobView, Source, Until, WaitForJob};
 
 use crate::{
     Ending, Trained,
@@ -24,6 +24,8 @@ use crate::{
 };
 
 const POLL: Duration = Duration::from_millis(200);
+/// In the last epoch a look takes two requests, of which one is answered as soon as the job ends.
+const LAST_EPOCHS_POLL: Duration = Duration::from_millis(500);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(2);
 /// A file system that has not listed the data or opened the parent in this time is taken to hang.
 const LONGEST_SURVEY: Duration = Duration::from_secs(5 * 60);
@@ -95,8 +97,11 @@ impl Conductor {
                 Err(refusal) => return Ok(Ending::Refused(refusal)),
             },
         };
-        let result = match self.train(cluster, &inputs) {
-            Ok(Ok(job)) => Ok(Trained::new(Publisher::new(self, cluster).publish(job.job)?, &job)),
+        let mut publisher = Publisher::new(self, cluster);
+        let trained = self.train((cluster, &mut publisher), &inputs);
+        // What it has written ahead is removed before any other ending.
+        let result = match trained.map(|it| it.map(move |job| (job, publisher))) {
+            Ok(Ok((job, publisher))) => Ok(Trained::new(publisher.publish(job.job)?, &job)),
             Ok(Err(verdict)) => Err(verdict),
             Err(changed @ Fault::Changed(_)) => Ok(self.find_own_model(cluster)?.ok_or(changed)?),
             Err(fault) => return Err(fault),
@@ -192,7 +197,11 @@ impl Conductor {
     }
 
     /// Returns the job once it is done. The inner error is its verdict.
-    fn train(&self, cluster: &Blocking, inputs: &Inputs) -> Result<Result<JobView>, Fault> {
+    fn train(
+        &self,
+        (cluster, publisher): (&Blocking, &mut Publisher),
+        inputs: &Inputs,
+    ) -> Result<Result<JobView>, Fault> {
         // The last refusal for lack of capacity, and the fewest nodes that were up during that job.
         let mut refusal: Option<(Error, usize)> = None;
         loop {
@@ -225,7 +234,7 @@ impl Conductor {
                 }
             };
             let following = Following::new(self.nodes, up, inputs.parent.is_some());
-            match self.follow(cluster, (job, shown), following, inputs)? {
+            match self.follow((cluster, publisher), (job, shown), following, inputs)? {
                 (Course::Done, view) => return Ok(Ok(view)),
                 (Course::Verdict(error), _) => return Ok(Err(error)),
                 (Course::Fault(error), _) => return Err(Fault::Job(error)),
@@ -307,7 +316,7 @@ impl Conductor {
     /// Follows a job until it cannot go on, or its model is whole. It logs no epoch below `shown`.
     fn follow(
         &self,
-        cluster: &Blocking,
+        (cluster, publisher): (&Blocking, &mut Publisher),
         (job, shown): (JobId, u32),
         mut following: Following,
         inputs: &Inputs,
@@ -325,10 +334,20 @@ impl Conductor {
                 > std::mem::replace(&mut committed, view.committed_epoch).max(shown)
             {
                 self.trouble().end();
-                self.recall();
+                publisher.post_news();
             }
             match following.advance(self.now(), &facts_of(&view), self.post.listeners()) {
-                Step::Wait => sleep(POLL),
+                Step::Wait => {
+                    publisher.write_ahead(&view);
+                    // The end is heard at once. Any error shows in the next status.
+                    let is_ending = view.state == JobState::Training
+                        && view.committed_epoch + 1 == view.planned_epochs;
+                    let wait =
+                        WaitForJob { job, until: Until::Validated, within: LAST_EPOCHS_POLL };
+                    if !(is_ending && cluster.run(cluster.ask(wait)).is_ok()) {
+                        sleep(POLL);
+                    }
+                }
                 Step::End(course) => return Ok((course, view)),
                 Step::SeeToParent => {
                     if let Some(parent) = &inputs.parent

@@ -13,7 +13,7 @@ use rotamax_wire::NodeSpec;
 use crate::{
     PinnedRun,
     bulletin::{Errand, ErrandId, Post},
-    decisions::Trouble,
+    decisions::{Trouble, machine_by_machine},
     watchdog::Watchdog,
 };
 
@@ -40,7 +40,17 @@ impl Context {
 
     /// Gives these processes errands, and all others none.
     pub fn hand_out(&self, id: ErrandId, errands: impl IntoIterator<Item = (u64, Errand)>) {
-        self.post.post(id, errands, self.trouble().streak(self.now()));
+        self.hand_out_each(errands.into_iter().map(|(to, errand)| (to, id, errand)));
+    }
+
+    /// Does that for errands that have different ids.
+    pub fn hand_out_each(&self, errands: impl IntoIterator<Item = (u64, ErrandId, Errand)>) {
+        self.post.post(errands, self.trouble().streak(self.now()));
+    }
+
+    pub fn check_leads(&self) -> Result<()> {
+        let overtaken = || rotamax_base::Error::unavailable("another node will write the model");
+        self.post.0.is_leading().then_some(()).ok_or_else(overtaken)
     }
 
     /// Ends all errands, and tells everyone whether the run is in trouble.
@@ -48,10 +58,11 @@ impl Context {
         self.hand_out(0, []);
     }
 
-    /// Returns the nodes that are up and stay, but for those on this machine.
+    /// Returns the nodes that are up and stay, but for those on this machine. The first are all on different machines.
     pub fn other_machines(&self, cluster: &Blocking) -> Result<Vec<NodeSpec>> {
         let nodes = cluster.run(cluster.cluster())?.nodes.into_iter();
         let staying = nodes.filter(|it| it.up && it.drain.is_none()).map(|it| it.spec);
-        Ok(staying.filter(|it| it.host != self.post.0.spec().host).collect())
+        let others = staying.filter(|it| it.host != self.post.0.spec().host).collect();
+        Ok(machine_by_machine(others, |it: &NodeSpec| it.host.clone()))
     }
 }

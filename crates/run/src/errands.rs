@@ -11,21 +11,23 @@ use std::{
 };
 
 use rotamax_base::{ByteSize, Error, Result};
-use rotamax_client::{Blocking, ModelName};
-use rotamax_model::{Courier, Folder, Parts, SavedBlocks, bytes_moved};
+use rotamax_client::Blocking;
+use rotamax_model::{Courier, Folder, Parts, SavedBlocks, Stretch, bytes_moved};
 use rotamax_server::RunningNode;
 
 use crate::{
     PinnedRun,
-    bulletin::{Answer, Done, Errand, ErrandId, Post},
+    bulletin::{Answer, Done, Errand, ErrandId, Post, Share},
+    decisions::files_at_once,
     inputs::Inputs,
 };
 
 const MOST_EXPORT_BYTES: u64 = 256 << 20;
-/// A file that is being written takes at least this much on its way to a bucket.
-const LEAST_BYTES_PER_FILE: u64 = 16 << 20;
-/// One file's reading back overlaps the next one's writing, and small files' requests wait together.
-const MOST_FILES_AT_ONCE: u64 = 8;
+/// While the job trains, a share fetches this much ahead and sends as much, by what the node can spare. With the first,
+/// one part of a file is made while another is on its way.
+const EARLY_BYTES: [u64; 2] = [16 << 20, 8 << 20];
+/// What a share's threads and connections take.
+const THREADS_BYTES: u64 = 6 << 20;
 /// A share that is no longer wanted gets this long to take its files back.
 const LAST_WAIT: Duration = Duration::from_secs(5);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -103,7 +105,6 @@ impl Drop for Errands {
     }
 }
 
-/// After an error, a share leaves no file. The draft cannot be committed without its answer.
 fn carry_out(
     errand: Errand,
     run: &PinnedRun,
@@ -111,51 +112,72 @@ fn carry_out(
     is_stopped: Arc<AtomicBool>,
 ) -> Result<Done> {
     let out = run.order().out();
-    let (round, job, draft, share, most_read_back_bytes) = match errand {
+    let shared = match errand {
         Errand::Survey => return Inputs::survey(run.order(), node).map(|_| Done::default()),
         Errand::View => {
             let inputs = run.inputs()?.ok_or_else(|| Error::not_found("no files are pinned"))?;
             return Ok(Done { view: Some(inputs.view(run.order())?), ..Done::default() });
         }
-        Errand::Witness(model) => {
-            return SavedBlocks::open(out)?.check_small_files(model).map(|()| Done::default());
+        Errand::Witness(model, draft) => {
+            return draft.check_in_place(out, model).map(|()| Done::default());
         }
         Errand::Inspect(model) => {
             Folder::check_whole(out, Parts::All)?;
-            return carry_out(Errand::Witness(model), run, node, is_stopped);
+            return SavedBlocks::open(out)?.check_is(model).map(|()| Done::default());
         }
-        Errand::Share { round, job, draft, share, most_read_back_bytes } => {
-            (round, job, draft, share, most_read_back_bytes)
+        Errand::Write(share) => write(&share, run, node, is_stopped),
+        Errand::Read(draft, outline, stretches) => {
+            let bytes = ByteSize(stretches.iter().map(Stretch::bytes).sum());
+            tracing::info!("reading back {bytes} of the model's files");
+            let courier = Courier::to(out, (&draft, outline.division), 0, 0);
+            courier.and_then(|it| it.read_stretches(&stretches)).map(|()| Done::default())
         }
     };
-    let files = &share.files;
-    match (files.len(), ByteSize(share.bytes())) {
-        (0, bytes) => tracing::info!("reading back {bytes} of the model's files"),
-        (count, bytes) => tracing::info!("writing {count} of the model's files, about {bytes}"),
-    }
-    // The job has ended, so its slices have left this much of the budget free, and as much again for what is being sent.
-    let memory = MOST_EXPORT_BYTES.min(node.spec().memory_bytes / 8);
-    let at_once =
-        (memory / LEAST_BYTES_PER_FILE).min(MOST_FILES_AT_ONCE).min(files.len() as u64).max(1);
-    let ended = || Error::unavailable("the leader no longer needs it");
-    let deliver = |courier: &Courier| {
-        if files.is_empty() {
-            return courier.read_stretches(&share.stretches).map(|()| Vec::new());
-        }
-        let check = move || if is_stopped.load(Relaxed) { Err(ended()) } else { Ok(()) };
-        let cluster = connect(run, node)?.interrupted_by(check);
-        let (name, limits) = (ModelName { job, epoch: None }, (at_once as usize, memory / at_once));
-        let delivered = cluster.deliver(name, courier, files, limits)?;
-        // The leader may have cleared the draft away while this process was paused.
-        if run.has_round(round + 1)? { Err(ended()) } else { Ok(delivered) }
-    };
-    let courier = Courier::to(out, &draft, memory / at_once, most_read_back_bytes);
-    let take_back = |courier: &Courier| courier.take_back(files.iter().map(|it| it.0));
-    courier
-        .and_then(|courier| deliver(&courier).inspect_err(|_| take_back(&courier)))
-        .map(|deliveries| Done { deliveries, view: None })
+    shared
         .inspect(|_| tracing::info!("this node's share of the model is done"))
         .inspect_err(|error| tracing::warn!("this node's share of the model has failed: {error}"))
+}
+
+/// After an error, a share leaves no file. The draft cannot be committed without its answer.
+fn write(
+    share: &Share,
+    run: &PinnedRun,
+    node: &RunningNode,
+    is_stopped: Arc<AtomicBool>,
+) -> Result<Done> {
+    let Share { draft, round, outline, files, most_read_back_bytes, is_early } = share;
+    let (count, bytes) = (files.len(), ByteSize(files.iter().map(|it| it.bytes).sum()));
+    let fetching_bytes = files.iter().map(|it| it.least_fetching_bytes).max().unwrap_or(0);
+    let (at_once, memory, _permit) = if *is_early {
+        let reserve = |memory: u64| {
+            let needed = fetching_bytes + 2 * memory.min(bytes.0) + THREADS_BYTES;
+            Some(memory).zip(node.reserve_side_memory(needed))
+        };
+        let Some((memory, permit)) = EARLY_BYTES.into_iter().find_map(reserve) else {
+            tracing::info!("this node has no memory to spare for the model's files yet");
+            return Ok(Done::default());
+        };
+        tracing::info!("writing ahead {count} of the model's files, about {bytes}");
+        (1, memory, Some(permit))
+    } else {
+        tracing::info!("writing {count} of the model's files, about {bytes}");
+        // The job has ended, so its slices have left this much of the budget free, and as much again for what is being sent.
+        let memory = MOST_EXPORT_BYTES.min(node.spec().memory_bytes / 8);
+        let largest = files.iter().map(|it| it.bytes).fold(fetching_bytes, u64::max);
+        let at_once = files_at_once(memory, largest, count);
+        (at_once, memory / at_once as u64, None)
+    };
+    let courier =
+        Courier::to(run.order().out(), (draft, outline.division), memory, *most_read_back_bytes)?;
+    let ended = || Error::unavailable("the leader no longer needs it");
+    let deliver = || {
+        let check = move || if is_stopped.load(Relaxed) { Err(ended()) } else { Ok(()) };
+        let cluster = connect(run, node)?.interrupted_by(check);
+        let deliveries = cluster.deliver(*outline, &courier, files, (at_once, memory))?;
+        // The leader may have cleared the draft away while this process was paused.
+        if run.has_round(round + 1)? { Err(ended()) } else { Ok(Done { deliveries, view: None }) }
+    };
+    deliver().inspect_err(|_| courier.take_back(files.iter().map(|it| it.file)))
 }
 
 /// Returns a client that reaches the cluster through this process's own node.

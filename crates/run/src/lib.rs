@@ -1,7 +1,7 @@
 //! `rotamax run`: one job, on machines that exist only for it.
 //!
 //! Every process is a node, and a [member](take_part) of the run. The one that leads is also the cluster's only
-//! client (`conductor`). It has the others write the model (`publisher`, `errands`), and tells them how the run has
+//! client (`conductor`). It has the others write the model (`publisher`, `draft`, `errands`), and tells them how the run has
 //! ended (`bulletin`). Only a process that leads, or has no leader, reads the state (`pins`).
 //!
 //! These hold throughout:
@@ -18,7 +18,9 @@
 mod bulletin;
 mod conductor;
 mod context;
+mod crew;
 pub mod decisions;
+mod draft;
 mod errands;
 mod inputs;
 mod member;

@@ -457,7 +457,7 @@ impl FeatureGroups {
         let FeatureGroup { column, kind } = &self.groups[usize::from(group)];
         let colon = if column.is_empty() { "" } else { ": " };
         match kind {
-            Kind::Words(_) => format!("{column}{colon}{term}"),
+            Kind::Words(_) => [column, colon, term].concat(),
             Kind::Characters(_) => format!("{column}{colon}[{term}]"),
             Kind::Category => format!("{column} = {term}"),
             Kind::Number => format!("{column} near {term}"),

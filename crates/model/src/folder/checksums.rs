@@ -1,9 +1,15 @@
 //! The file `checksums.b3`, which lists the hash of every other file in the form that `b3sum
 //! --check` reads.
 
-use std::{collections::BTreeMap, fmt, fs::File, io::Read, path::Path};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    fs::File,
+    io::{self, Read},
+    path::Path,
+};
 
-use rotamax_base::{Digest, Hasher, Result};
+use rotamax_base::{Digest, Error, Hasher, Result};
 
 use super::{at, progress::note_moved};
 
@@ -40,4 +46,29 @@ pub(super) fn hash(
         each(&chunk[..read])?;
     }
     Ok(hasher.finish())
+}
+
+/// Hashes all that is read through it.
+pub(super) struct Hashing<R>(R, Hasher);
+
+impl<R: io::Read> Hashing<R> {
+    pub fn new(source: R) -> Self {
+        Self(source, Hasher::default())
+    }
+
+    /// Reads to the end, and returns the hash of all that has been read.
+    pub fn read_rest(mut self) -> Result<Digest> {
+        let read =
+            io::copy(&mut io::BufReader::with_capacity(128 << 10, &mut self), &mut io::sink());
+        read.map(|_| self.1.finish()).map_err(|it| it.downcast().unwrap_or_else(Error::from))
+    }
+}
+
+impl<R: io::Read> io::Read for Hashing<R> {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        let count = self.0.read(out)?;
+        self.1.update(&out[..count]);
+        note_moved(count);
+        Ok(count)
+    }
 }

@@ -4,22 +4,29 @@
 use rotamax_base::Result;
 use rotamax_features::{CatalogueHeader, CataloguePages};
 use safetensors::Dtype;
+use serde::{Deserialize, Serialize};
 
 use super::{FEATURES, LABELS, VECTORS, WORDS, json, tensors};
 
+const PIECE_BYTES: usize = 64 << 10;
+
 /// One of the files that follow from the catalogue.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum CatalogueCopy {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CatalogueCopy {
+    /// `labels.json`.
     Labels,
+    /// `features.safetensors`.
     Features,
+    /// `words.json`.
     Words,
+    /// `vectors.json`.
     Vectors,
 }
 
 impl CatalogueCopy {
-    pub const ALL: [Self; 4] = [Self::Labels, Self::Features, Self::Words, Self::Vectors];
+    pub(super) const ALL: [Self; 4] = [Self::Labels, Self::Features, Self::Words, Self::Vectors];
 
-    pub fn name(self) -> &'static str {
+    pub(super) fn name(self) -> &'static str {
         match self {
             Self::Labels => LABELS,
             Self::Features => FEATURES,
@@ -29,7 +36,7 @@ impl CatalogueCopy {
     }
 
     /// Whether a model with this catalogue has the file.
-    pub fn exists_for(self, catalogue: &CatalogueHeader) -> bool {
+    pub(super) fn exists_for(self, catalogue: &CatalogueHeader) -> bool {
         match self {
             Self::Labels | Self::Features => true,
             Self::Words => catalogue.is_text() || catalogue.has_index_names(),
@@ -38,7 +45,7 @@ impl CatalogueCopy {
     }
 
     /// Passes the file's bytes to `write`, a piece at a time.
-    pub fn write(
+    pub(super) fn write(
         self,
         catalogue: &dyn CataloguePages,
         mut write: impl FnMut(&[u8]) -> Result<()>,
@@ -88,12 +95,17 @@ impl CatalogueCopy {
                 write(b"\n")
             }
             Self::Words => {
-                write(b"[")?;
-                let mut separator = &b"\n"[..];
+                let (mut piece, mut separator) = (b"[".to_vec(), &b"\n"[..]);
                 catalogue.visit_features(&mut |feature| {
-                    write(std::mem::replace(&mut separator, b",\n"))?;
-                    write(&json(&feature.name()))
+                    piece.extend_from_slice(std::mem::replace(&mut separator, b",\n"));
+                    serde_json::to_writer(&mut piece, &feature.name()).expect("it is text");
+                    if piece.len() >= PIECE_BYTES {
+                        write(&piece)?;
+                        piece.clear();
+                    }
+                    Ok(())
                 })?;
+                write(&piece)?;
                 write(b"\n]\n")
             }
         }

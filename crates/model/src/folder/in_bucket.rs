@@ -12,6 +12,7 @@
 //! A folder that another program has copied into the bucket has no pointer, and is read as it is.
 
 use std::{
+    collections::BTreeSet,
     fs,
     hash::{BuildHasher, RandomState},
     path::{Path, PathBuf},
@@ -20,11 +21,16 @@ use std::{
 use rotamax_base::{Digest, Error, FormatVersion, Result};
 use rotamax_sources::{
     bucket::{Key, SmallObject, has_key_starting, names_under},
-    transfers,
+    transfers::{self, both},
 };
 use serde::{Deserialize, Serialize};
 
-use super::{CHECKSUMS, WEIGHTS, checksums::Checksums, is_model_file, json};
+use super::{
+    CHECKSUMS, MANIFEST, WEIGHTS,
+    checksums::{Checksums, Hashing},
+    commit::Commit,
+    is_model_file, json,
+};
 use crate::output_guard::POINTER;
 
 const POINTER_VERSION: u32 = 1;
@@ -152,6 +158,26 @@ impl InBucket {
         Err(self.contended())
     }
 
+    /// Returns the manifest of this generation, if that is plainly the current model. All its requests are made at once.
+    pub fn manifest_if_current(&self, generation: &str) -> Result<Option<Vec<u8>>> {
+        let read = |name: &str| self.key(name)?.read_small();
+        let read_manifest = || {
+            let (key, mut bytes) = (self.key(&format!("{generation}/{MANIFEST}"))?, Vec::new());
+            transfers::with_stream_of(&key, 0, |it| Ok(it.read_to_end(&mut bytes)?)).map(|_| bytes)
+        };
+        let ((pointer, copy), (list, manifest)) = both(
+            || both(|| self.pointer(), || read(CHECKSUMS)),
+            || both(|| read(&format!("{generation}/{CHECKSUMS}")), read_manifest),
+        );
+        let (copy, manifest) = (copy?, manifest?);
+        let is_current = pointer?.is_some_and(|(it, _)| {
+            it.folder == generation && copy.is_none_or(|copy| it.replaces == Some(copy.stamp))
+        });
+        let list = list?.and_then(|it| Checksums::parse(&it.bytes)).unwrap_or_default();
+        let is_listed = list.0.get(MANIFEST) == Some(&Digest::of(&manifest));
+        Ok((is_current && is_listed).then_some(manifest))
+    }
+
     /// Removes a pointer that names nothing, and that no writer would therefore replace.
     pub fn remove_broken_pointer(&self) -> Result<()> {
         let key = self.key(POINTER)?;
@@ -169,28 +195,21 @@ impl InBucket {
 
     /// Fails unless a model can be written here, and would replace nothing but a model.
     pub fn check_destination(&self) -> Result<()> {
-        self.key(POINTER)?.check_writable()?;
-        self.own_names().map(drop)
+        let (writable, begun) = both(|| self.check_writable(), || self.begin());
+        writable.and(begun).map(drop)
     }
 
-    /// Returns the names of the objects here and the stamp of a copied folder, if there is one.
-    /// Fails if any object is no part of a model.
-    fn own_names(&self) -> Result<(Vec<String>, Option<String>)> {
-        let refuse = |problem: &str| {
-            Error::bad_input(format!("{problem}; choose another folder")).at(&self.0)
-        };
-        if self.0.split('/').any(|folder| number_of(folder).is_some()) {
-            return Err(refuse("it is inside another model's folder"));
-        }
-        // A whole bucket has no key of its own.
-        if let Ok(key) = Key::new(&self.0[..self.0.len() - 1])
-            && key.file()?.is_some()
-        {
-            return Err(refuse("it is not a folder"));
-        }
-        self.pointer()?;
-        let copy = self.key(CHECKSUMS)?.read_small()?;
-        let copied = copy.as_ref().and_then(|it| Checksums::parse(&it.bytes)).unwrap_or_default().0;
+    pub fn check_writable(&self) -> Result<()> {
+        self.key(POINTER)?.check_writable()
+    }
+
+    fn refuse(&self, problem: &str) -> Error {
+        Error::bad_input(format!("{problem}; choose another folder")).at(&self.0)
+    }
+
+    /// Fails if any of these objects is no part of a model. `copy` is a copied folder's list of checksums.
+    fn check_own(&self, names: &[String], copy: Option<&SmallObject>) -> Result<()> {
+        let copied = copy.and_then(|it| Checksums::parse(&it.bytes)).unwrap_or_default().0;
         // A user's own list of checksums names other files, or no weights.
         let is_a_model = copied.keys().all(|name| is_model_file(name))
             && copied.keys().any(|name| name.starts_with(WEIGHTS));
@@ -198,36 +217,57 @@ impl InBucket {
             let is_copied = is_a_model && (*name == CHECKSUMS || copied.contains_key(*name));
             *name == POINTER || generation_of(name).is_some() || is_copied
         };
-        let names = names_under(&self.0)?;
-        match names.iter().find(|name| !is_own(name)) {
-            Some(name) => Err(refuse(&format!("it holds `{name}`, which is no part of a model"))),
-            None => Ok((names, copy.map(|it| it.stamp))),
-        }
+        let foreign = names.iter().find(|name| !is_own(name));
+        foreign.map_or(Ok(()), |name| {
+            Err(self.refuse(&format!("it holds `{name}`, which is no part of a model")))
+        })
     }
 
-    /// Makes these files of the local `folder` the current model, unless `last_check` fails.
-    pub fn publish(
-        &self,
-        folder: &Path,
-        files: &Checksums,
-        last_check: &dyn Fn() -> Result<()>,
-    ) -> Result<()> {
+    /// Makes these files of the local `folder` the current model.
+    pub fn publish(&self, folder: &Path, files: &Checksums, commit: Commit) -> Result<()> {
         for _ in 0..MOST_ATTEMPTS {
-            if self.try_to_publish(self.begin()?, (folder, files), &[], last_check)? {
+            if self.try_to_publish(self.begin()?, (folder, files), &BTreeSet::new(), commit)? {
                 return Ok(());
             }
         }
         Err(self.contended())
     }
 
-    /// Chooses the name of a generation. It writes nothing.
+    /// Chooses the name of a generation, unless an object here is no part of a model. It writes nothing.
     pub fn begin(&self) -> Result<NewGeneration> {
-        let (old_names, replaces) = self.own_names()?;
-        let old = self.pointer()?;
+        if self.0.split('/').any(|folder| number_of(folder).is_some()) {
+            return Err(self.refuse("it is inside another model's folder"));
+        }
+        // A whole bucket has no key of its own.
+        let file = || Key::new(&self.0[..self.0.len() - 1]).map_or(Ok(None), |key| key.file());
+        let (read_copy, list) = (|| self.key(CHECKSUMS)?.read_small(), || names_under(&self.0));
+        let ((file, old), (copy, names)) =
+            both(|| both(file, || self.pointer()), || both(read_copy, list));
+        if file?.is_some() {
+            return Err(self.refuse("it is not a folder"));
+        }
+        let (mut old, mut copy, mut old_names) = (old?, copy?, names?);
+        if self.check_own(&old_names, copy.as_ref()).is_err() {
+            // Another writer may be removing a copy. Its checksums go last, so only this order gives a true refusal.
+            (copy, old_names, old) = (read_copy()?, list()?, self.pointer()?);
+            self.check_own(&old_names, copy.as_ref())?;
+        }
         let number = old.as_ref().and_then(|it| number_of(&it.0.folder)).map_or(1, |it| it + 1);
         let random = RandomState::new().hash_one(std::process::id());
         let name = format!("model-{number}-{random:016x}");
-        Ok(NewGeneration { name, number, old, old_names, replaces })
+        Ok(NewGeneration { name, number, old, old_names, replaces: copy.map(|it| it.stamp) })
+    }
+
+    /// Looks at the destination again, so that the commit of an old `generation` replaces what is there now. Returns false
+    /// if it could not be committed, or lacks one of the `delivered` files.
+    pub fn renew(&self, generation: &mut NewGeneration, delivered: &[String]) -> Result<bool> {
+        let (now, prefix) = (self.begin()?, format!("{}/", generation.name));
+        let (own, others): (BTreeSet<_>, BTreeSet<_>) =
+            now.old_names.into_iter().partition(|name| name.starts_with(&prefix));
+        let stamp = |it: &Option<(Pointer, SmallObject)>| it.as_ref().map(|it| it.1.stamp.clone());
+        (generation.old_names, generation.replaces) = (others.into_iter().collect(), now.replaces);
+        Ok(stamp(&now.old) == stamp(&generation.old)
+            && delivered.iter().all(|name| own.contains(&format!("{prefix}{name}"))))
     }
 
     /// Removes what has been written of a generation that the pointer will never name.
@@ -242,12 +282,12 @@ impl InBucket {
         &self,
         NewGeneration { name: generation, number, old, old_names, replaces }: NewGeneration,
         (folder, files): (&Path, &Checksums),
-        delivered: &[String],
-        last_check: &dyn Fn() -> Result<()>,
+        delivered: &BTreeSet<String>,
+        commit: Commit,
     ) -> Result<bool> {
         let name_of = |file: &String| format!("{generation}/{file}");
         let new_names = Vec::from_iter(files.0.keys().map(name_of));
-        let local = Vec::from_iter(files.0.iter().filter(|(file, _)| !delivered.contains(file)));
+        let local = Vec::from_iter(files.0.iter().filter(|(file, _)| !delivered.contains(*file)));
         let source = |&(file, _): &(_, _)| Ok((self.key(&name_of(file))?, folder.join(file)));
         let sources = local.iter().map(source).collect::<Result<Vec<_>>>()?;
         transfers::upload_all(&sources).inspect_err(|_| self.remove(&new_names))?;
@@ -257,19 +297,26 @@ impl InBucket {
         // If the pointer was wrongly called missing, a generation that was here all along is no later writer's.
         let listed = old_names.iter().filter_map(|name| generation_of(name));
         let highest_listed = listed.max().filter(|_| old.is_none()).unwrap_or(0);
-        let read_back = |&(file, &digest): &(_, _)| self.read_back(&name_of(file), digest);
-        if let Err(error) = transfers::side_by_side(&local, read_back) {
+        let read_back = |&(file, &digest): &(_, _)| {
+            self.read_back(&name_of(file), folder.join(file).metadata()?.len(), digest)
+        };
+        // The pointer is read as late as can be. Beside delivered files, only two small ones are left to read back.
+        let (read, seen) = match delivered.is_empty() {
+            true => (transfers::side_by_side(&local, read_back), None),
+            false => both(|| transfers::side_by_side(&local, read_back), || Some(current())),
+        };
+        if let Err(error) = read {
             self.remove(&new_names);
             // Other writers remove the files of one that they have overtaken.
             let is_overtaken = newer()? >= Some(number);
             return if is_overtaken { Ok(false) } else { Err(error) };
         }
         // It comes after the reading of the pointer that the swap compares.
-        last_check().inspect_err(|_| self.remove(&new_names))?;
+        (commit.last_check)().inspect_err(|_| self.remove(&new_names))?;
         let pointer = Pointer { version: POINTER_VERSION, folder: generation.clone(), replaces };
         // The first test is for stores that ignore the condition. After an error the pointer may
         // have been written, so the files must stay.
-        let is_sent = current()?.as_ref() == old.as_ref().map(|it| &it.0.folder);
+        let is_sent = seen.unwrap_or_else(current)?.as_ref() == old.as_ref().map(|it| &it.0.folder);
         let swap =
             || self.key(POINTER)?.swap(old.as_ref().map(|it| &it.1), pointer.to_bytes(number));
         if !(is_sent && swap()?) {
@@ -279,6 +326,7 @@ impl InBucket {
             self.remove(&new_names);
             return Ok(is_overtaken);
         }
+        (commit.when_in_place)();
         let own_list = self.key(&format!("{generation}/{CHECKSUMS}"))?;
         if own_list.read_small()?.is_none() {
             // Later writers have removed these files. If the pointer has not moved on, it came after theirs.
@@ -299,8 +347,12 @@ impl InBucket {
     }
 
     /// Fails unless the store gives back the bytes that were uploaded.
-    fn read_back(&self, name: &str, digest: Digest) -> Result<()> {
-        let found = transfers::digest_of(&self.key(name)?)?;
+    fn read_back(&self, name: &str, bytes: u64, digest: Digest) -> Result<()> {
+        let key = self.key(name)?;
+        let hash = |stored: &mut dyn std::io::Read| {
+            Hashing::new(stored).read_rest().map_err(|error| error.at(key.address()))
+        };
+        let found = transfers::with_stream_of(&key, bytes, hash)?;
         let differs = || not_as_sent().at(format_args!("{}{name}", self.0));
         (found == Some(digest)).then_some(()).ok_or_else(differs)
     }

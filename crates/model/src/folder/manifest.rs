@@ -3,11 +3,12 @@
 
 use std::ops::Range;
 
-use rotamax_algorithm::{Config, LANES, Shape, fingerprint};
+use rotamax_algorithm::{Config, LANES, Schedule, Shape, fingerprint};
 use rotamax_base::{Digest, Error, Result};
 use rotamax_features::CatalogueHeader;
 use serde::{Deserialize, Serialize, Serializer};
 
+use super::Division;
 use crate::{TableSize, scoring::MAX_WIDTH};
 
 /// The version of the folder that this build writes.
@@ -30,6 +31,14 @@ pub(super) fn format_of_recipe(recipe: u32) -> u32 {
         12 => 10,
         13 => 11,
         _ => FORMAT,
+    }
+}
+
+impl Division {
+    /// Returns that of every model of this job.
+    pub fn of(config: &Config, schedule: &Schedule) -> Self {
+        let (format, layout) = (format_of_recipe(config.recipe), schedule.layout());
+        Self::new(format, layout.shape, layout.class_blocks(), schedule.learning_epochs())
     }
 }
 
@@ -150,6 +159,12 @@ impl Manifest {
     pub(super) fn format_to_turn_back_to(&self) -> Option<u8> {
         let own = format_of_recipe(self.provenance.config.recipe);
         (self.format == 6 && own < 6).then_some(own as u8)
+    }
+
+    /// Returns how its normalizers are divided among files.
+    pub(super) fn division(&self) -> Division {
+        let epochs = self.provenance.config.epochs.unwrap_or(1);
+        Division::new(self.format, self.shape, self.class_blocks.len() as u32, epochs)
     }
 
     /// Whether the folder has format 1.

@@ -2,7 +2,11 @@
 
 mod block;
 mod checksums;
+mod commit;
 mod copies;
+mod courier;
+mod division;
+mod draft;
 mod files;
 mod for_upload;
 mod held_file;
@@ -15,6 +19,7 @@ mod progress;
 mod reader;
 mod remains;
 mod shared;
+mod shared_file;
 mod staging;
 mod stretches;
 mod tensors;
@@ -23,6 +28,10 @@ mod writer;
 
 pub use self::{
     block::{DenseBlock, StoredBlock},
+    copies::CatalogueCopy,
+    courier::{Courier, Delivery},
+    division::Division,
+    draft::{ModelDraft, OpenDraft},
     files::version_in_bucket,
     for_upload::{CataloguePart, ParentFolder},
     manifest::{BlockEntry, Manifest, Provenance},
@@ -31,8 +40,9 @@ pub use self::{
     progress::bytes_moved,
     reader::{Folder, SavedBlocks, UnloadedFolder},
     remains::set_remains_aside,
-    shared::{Courier, Delivery, LargeFile, ModelDraft, SharedWriter},
-    staging::{DraftOwner, Durability, LastCheck},
+    shared::SharedWriter,
+    shared_file::SharedFile,
+    staging::{DraftOwner, Durability},
     stretches::Stretch,
     writer::{CatalogueWriter, ModelWriter},
 };
@@ -55,7 +65,9 @@ const PROGRESS: &str = "progress.json";
 fn is_model_file(name: &str) -> bool {
     let is_numbered = |(folder, start, end): (&str, &str, &str)| {
         let number = name.strip_prefix(&format!("{folder}/{start}"));
-        number.and_then(|it| it.strip_suffix(end)).is_some_and(|it| it.parse::<u32>().is_ok())
+        let most = if (folder, end) == (NORMALIZERS, ".bin") { 2 } else { 1 };
+        let are_numbers = |it: &str| it.splitn(most, '-').all(|it| it.parse::<u32>().is_ok());
+        number.and_then(|it| it.strip_suffix(end)).is_some_and(are_numbers)
     };
     let numbered = [
         (WEIGHTS, "blocks-", ".bin"),
@@ -84,10 +96,6 @@ fn weights_name(file: u32) -> String {
 /// Format 1 has one file for each class block.
 fn dense_block_name(class_block: u32) -> String {
     format!("{WEIGHTS}/block-{class_block:05}.safetensors")
-}
-
-fn normalizers_name(epoch: u32) -> String {
-    format!("{NORMALIZERS}/epoch-{epoch:04}.bin")
 }
 
 fn json(value: &impl serde::Serialize) -> Vec<u8> {

@@ -4,8 +4,7 @@ use std::{collections::BTreeSet, fs, path::Path};
 
 use super::{
     CATALOGUE, CHECKSUMS, FEATURES, LABELS, MANIFEST, Manifest, NORMALIZERS, SCHEDULE, VECTORS,
-    WEIGHTS, WORDS, checksums::Checksums, dense_block_name, is_model_file, normalizers_name,
-    weights_name,
+    WEIGHTS, WORDS, checksums::Checksums, dense_block_name, is_model_file, weights_name,
 };
 
 /// Returns the paths of the files that were written with the model in `folder`. They are those in
@@ -36,10 +35,11 @@ pub(super) fn weights_of(manifest: &Manifest) -> BTreeSet<String> {
 
 /// The files that a model with this manifest may have.
 fn files_of(manifest: &Manifest) -> BTreeSet<String> {
-    let normalizers = (1..=manifest.losses.len() as u32).map(|epoch| match manifest.is_dense() {
-        true => format!("{NORMALIZERS}/epoch-{epoch:04}.safetensors"),
-        false => normalizers_name(epoch),
-    });
+    let normalizers =
+        (1..=manifest.losses.len() as u32).flat_map(|epoch| match manifest.is_dense() {
+            true => vec![format!("{NORMALIZERS}/epoch-{epoch:04}.safetensors")],
+            false => manifest.division().normalizers_names(epoch).collect(),
+        });
     let others = [MANIFEST, CATALOGUE, LABELS, FEATURES, WORDS, VECTORS].into_iter();
     let others = others.chain((!manifest.is_dense()).then_some(SCHEDULE)).map(str::to_owned);
     weights_of(manifest).into_iter().chain(normalizers).chain(others).collect()

@@ -14,13 +14,12 @@ use rotamax_base::{Buffer, Digest, Error, Hasher, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, catalogue_digest};
 
 use super::{
-    CATALOGUE, CHECKSUMS, DenseBlock, Durability, LABELS, MANIFEST, Manifest, NORMALIZERS,
-    NormalizerReader, PROGRESS, Parts, SCHEDULE, StoredBlock, VECTORS, at,
+    CATALOGUE, CHECKSUMS, DenseBlock, Durability, MANIFEST, Manifest, NORMALIZERS,
+    NormalizerReader, PROGRESS, Parts, SCHEDULE, StoredBlock, at,
     copies::CatalogueCopy,
     dense_block_name,
     files::{Files, damaged, replaced},
     in_bucket::MOST_ATTEMPTS,
-    normalizers_name,
     own_files::weights_of,
     staging::{Staging, resolve},
     weights_name,
@@ -94,7 +93,8 @@ impl Folder {
             saved.check_listed(copy.name())?;
         }
         for epoch in (1..=saved.manifest.losses.len() as u32).filter(|_| parts == Parts::All) {
-            saved.check_listed(&normalizers_name(epoch))?;
+            let mut names = saved.manifest.division().normalizers_names(epoch);
+            names.try_for_each(|name| saved.check_listed(&name))?;
         }
         saved.verify()
     }
@@ -176,9 +176,12 @@ impl Folder {
 
     /// Opens the normalizers that `epoch` ended with. Epochs are numbered from 1.
     pub fn normalizers(&self, epoch: u32) -> Result<NormalizerReader> {
-        let name = normalizers_name(epoch);
-        let file = self.saved.files.stream(&name, |_| Ok(()))?;
-        NormalizerReader::new(&self.path().join(name), file, self.saved.manifest.shape)
+        let division = self.saved.manifest.division();
+        let open = |name: String| {
+            Ok((self.path().join(&name), self.saved.files.stream(&name, |_| Ok(()))?))
+        };
+        let names = Vec::from_iter(division.normalizers_names(epoch));
+        NormalizerReader::new(names.into_par_iter().map(open).collect::<Result<_>>()?, division)
     }
 
     /// Checks every file against its checksum.
@@ -398,16 +401,11 @@ impl SavedBlocks {
         &self.manifest
     }
 
-    /// Fails unless this is the model with this fingerprint, and all its files that are no [`LargeFile`](super::LargeFile)
-    /// are undamaged.
-    pub fn check_small_files(&self, fingerprint: Digest) -> Result<()> {
-        if self.provenance().fingerprint != fingerprint {
-            let problem = format!("it is model {}", self.provenance().fingerprint.short());
-            return Err(Error::not_found(problem).at(self.path().display()));
-        }
-        let mut listed =
-            [SCHEDULE, LABELS, VECTORS].into_iter().filter(|&it| self.check_listed(it).is_ok());
-        listed.try_for_each(|name| self.files.stream(name, |_| Ok(())).map(drop))
+    /// Fails unless this is the model with this fingerprint.
+    pub fn check_is(&self, fingerprint: Digest) -> Result<()> {
+        let problem = format!("it is model {}", self.provenance().fingerprint.short());
+        let other = || Error::not_found(problem).at(self.path().display());
+        (self.provenance().fingerprint == fingerprint).then_some(()).ok_or_else(other)
     }
 
     /// Returns what the model was made from.

@@ -2,6 +2,7 @@
 //! bucket is filled in `$TMPDIR`, and then uploaded.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{self, BufWriter, Write},
     path::{Path, PathBuf},
@@ -21,6 +22,7 @@ use rustix::fs::{AtFlags, CWD, RenameFlags, StatxAttributes, StatxFlags, renamea
 use super::{
     CHECKSUMS, NORMALIZERS, WEIGHTS, at,
     checksums::Checksums,
+    commit::Commit,
     in_bucket::{InBucket, NewGeneration},
     own_files::own_files,
     progress::note_moved,
@@ -39,10 +41,6 @@ pub enum Durability {
     /// A power cut may damage them, which their hashes will show.
     Unsynced,
 }
-
-/// Is asked last of all whether a model may still be put in place, and stops that with an error. A model that
-/// another writer puts there after the answer is not replaced without asking again.
-pub type LastCheck = Box<dyn Fn() -> Result<()> + Send + Sync>;
 
 /// Whose draft of a model it is.
 #[derive(Clone, Copy)]
@@ -73,8 +71,7 @@ pub(super) struct Staging {
     checksums: Arc<Mutex<Checksums>>,
     scratch_files: AtomicU32,
     /// In a bucket, the generation to which other processes are delivering files, and those that they have.
-    shared: Option<(NewGeneration, Vec<String>)>,
-    pub last_check: LastCheck,
+    shared: Option<(NewGeneration, BTreeSet<String>)>,
 }
 
 impl Staging {
@@ -88,10 +85,13 @@ impl Staging {
         owner: Option<DraftOwner>,
     ) -> Result<Self> {
         if let Some(bucket) = InBucket::at(destination) {
-            bucket.check_destination()?;
             let (shown, work) = match owner {
+                // A draft's destination is checked when it is shared.
                 Some(owner) => (owner.scratch.to_owned(), WorkFolder::temporary_in(owner.scratch)?),
-                None => (local_stand_in(destination), WorkFolder::temporary()?),
+                None => {
+                    bucket.check_destination()?;
+                    (local_stand_in(destination), WorkFolder::temporary()?)
+                }
             };
             return Self::in_folder(work, shown, Durability::Unsynced, Place::Bucket(bucket));
         }
@@ -130,17 +130,8 @@ impl Staging {
         place: Place,
     ) -> Result<Self> {
         let (checksums, scratch_files, shared) = Default::default();
-        let last_check = Box::new(|| Ok(()));
-        let staging = Self {
-            durability,
-            destination,
-            place,
-            work,
-            checksums,
-            scratch_files,
-            shared,
-            last_check,
-        };
+        let staging =
+            Self { durability, destination, place, work, checksums, scratch_files, shared };
         staging.clear().map_err(staging.at(&staging.destination))?;
         Ok(staging)
     }
@@ -153,28 +144,51 @@ impl Staging {
     }
 
     pub fn create(&self, name: &str) -> Result<NewFile> {
-        let shown = self.destination.join(name);
-        let file = File::create(self.work.path().join(NEW).join(name)).map_err(self.at(&shown))?;
-        let entry = Some((self.checksums.clone(), name.to_owned()));
-        Ok(NewFile {
-            entry,
-            durability: self.durability,
-            shown,
-            out: Hashed::buffered(Sink::Disk(file)),
-        })
+        self.creator()(name).map_err(|error| self.explain(error))
+    }
+
+    /// Returns what does the work of [`Self::create`], for a writer that cannot borrow this.
+    pub fn creator(&self) -> impl Fn(&str) -> Result<NewFile> + Send + use<> {
+        let (folder, destination) = (self.work.path().join(NEW), self.destination.clone());
+        let (checksums, durability) = (self.checksums.clone(), self.durability);
+        move |name| {
+            let shown = destination.join(name);
+            let file = File::create(folder.join(name)).map_err(at(&shown))?;
+            let entry = Some((checksums.clone(), name.to_owned()));
+            Ok(NewFile { entry, ..NewFile::to(Sink::Disk(file), durability, shown) })
+        }
+    }
+
+    /// Says why an error has come, if another process has taken the work folder.
+    pub fn explain(&self, error: Error) -> Error {
+        self.work.explain(error)
+    }
+
+    /// Fails if it is bound for a bucket to which this process may not write.
+    pub fn check_writable(&self) -> Result<()> {
+        let Place::Bucket(bucket) = &self.place else { return Ok(()) };
+        bucket.check_writable()
     }
 
     /// Lets other processes deliver files, and returns the name under which they do. That is the generation's
     /// in a bucket, and the work folder's on a disk.
     pub fn share(&mut self) -> Result<String> {
         let Place::Bucket(bucket) = &self.place else { return Ok(self.work.name()) };
-        Ok(self.shared.insert((bucket.begin()?, Vec::new())).0.name.clone())
+        Ok(self.shared.insert((bucket.begin()?, BTreeSet::new())).0.name.clone())
+    }
+
+    /// See [`super::OpenDraft::renew`]. On a disk, the work folder's lock keeps other writers out.
+    pub fn renew(&mut self, delivered: &[String]) -> Result<bool> {
+        match (&self.place, &mut self.shared) {
+            (Place::Bucket(bucket), Some((generation, _))) => bucket.renew(generation, delivered),
+            _ => Ok(true),
+        }
     }
 
     /// Adds a file that another process has delivered, and has read back.
     pub fn adopt(&mut self, name: &str, digest: Digest) -> Result<()> {
         match &mut self.shared {
-            Some((_, delivered)) => delivered.push(name.to_owned()),
+            Some((_, delivered)) => _ = delivered.insert(name.to_owned()),
             None => {
                 let (work, shown) = (self.work.path(), self.destination.join(name));
                 let moved = fs::rename(delivery_path(&self.work, name), work.join(NEW).join(name));
@@ -228,7 +242,15 @@ impl Staging {
     }
 
     /// Puts the folder in place, if `read_back` accepts it where it has been filled.
-    pub fn commit(mut self, read_back: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    pub fn commit(self, read_back: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+        self.commit_with(read_back, Commit::PLAIN)
+    }
+
+    pub fn commit_with(
+        mut self,
+        read_back: impl FnOnce(&Path) -> Result<()>,
+        commit: Commit,
+    ) -> Result<()> {
         let checksums = self.checksums.lock().expect("no writer panicked").to_string();
         self.write(CHECKSUMS, &[checksums.as_bytes()])?;
         read_back(&self.work.path().join(NEW)).map_err(|error| {
@@ -241,22 +263,20 @@ impl Staging {
             Place::WorkFolder => {}
             Place::Bucket(bucket) => {
                 let checksums = self.checksums.lock().expect("no writer panicked");
-                let (new, last_check) = (self.work.path().join(NEW), &*self.last_check);
+                let new = self.work.path().join(NEW);
                 let Some((generation, delivered)) = self.shared.take() else {
-                    return bucket.publish(&new, &checksums, last_check);
+                    return bucket.publish(&new, &checksums, commit);
                 };
-                let is_published = bucket.try_to_publish(
-                    generation,
-                    (&new, &checksums),
-                    &delivered,
-                    last_check,
-                )?;
+                let is_published =
+                    bucket.try_to_publish(generation, (&new, &checksums), &delivered, commit)?;
                 return is_published.then_some(()).ok_or_else(|| bucket.contended());
             }
         }
         // No other writer can come between, except by taking the work folder away.
-        (self.last_check)()?;
-        self.copy_access().and_then(|()| self.swap_in()).map_err(self.at(&self.destination))
+        (commit.last_check)()?;
+        self.copy_access().and_then(|()| self.swap_in()).map_err(self.at(&self.destination))?;
+        (commit.when_in_place)();
+        Ok(())
     }
 
     /// Opens each new file to the users who could read the one that it replaces. A file with a new
@@ -468,25 +488,45 @@ impl NewFile {
         self.close().map(|it| it.0)
     }
 
+    /// Like [`Self::finish`], but the caller syncs the file.
+    pub fn finish_unsynced(self) -> Result<(Digest, Unsynced)> {
+        self.close_unsynced().map(|(digest, _, file)| (digest, file))
+    }
+
     /// Like [`Self::finish`], and gives back the [`Cutter`] of its [`Sink`].
-    pub fn close(mut self) -> Result<(Digest, Option<Cutter>)> {
+    pub fn close(self) -> Result<(Digest, Option<Cutter>)> {
+        let (digest, cutter, file) = self.close_unsynced()?;
+        file.sync().map(|()| (digest, cutter))
+    }
+
+    fn close_unsynced(mut self) -> Result<(Digest, Option<Cutter>, Unsynced)> {
         self.out.flush().map_err(|error| self.explain(error))?;
         let (Hashed { sink, hasher }, _) = self.out.into_parts();
-        let cutter = match sink {
-            Sink::Disk(_) if self.durability == Durability::Unsynced => None,
-            Sink::Disk(file) => file.sync_all().map(|()| None).map_err(at(&self.shown))?,
-            Sink::Bucket(upload, cutter) => upload.finish().map(|()| cutter.map(|it| *it))?,
+        let (cutter, file) = match sink {
+            Sink::Disk(_) if self.durability == Durability::Unsynced => (None, None),
+            Sink::Disk(file) => (None, Some((file, self.shown))),
+            Sink::Bucket(upload, cutter) => (upload.finish().map(|()| cutter.map(|it| *it))?, None),
         };
         let digest = hasher.finish();
         if let Some((checksums, name)) = self.entry {
             checksums.lock().expect("no writer panicked").0.insert(name, digest);
         }
-        Ok((digest, cutter))
+        Ok((digest, cutter, Unsynced(file)))
     }
 
     /// Names this file in an error.
     pub fn explain(&self, error: io::Error) -> Error {
         error.downcast().unwrap_or_else(at(&self.shown))
+    }
+}
+
+/// A finished file that may have yet to reach its disk.
+#[must_use]
+pub(super) struct Unsynced(Option<(File, PathBuf)>);
+
+impl Unsynced {
+    pub fn sync(self) -> Result<()> {
+        self.0.map_or(Ok(()), |(file, shown)| file.sync_all().map_err(at(&shown)))
     }
 }
 

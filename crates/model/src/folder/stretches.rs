@@ -1,13 +1,13 @@
 //! A file in a bucket can be read back only once it is whole, and one machine would need as long for that as for
 //! sending it. So its writer may hash it in stretches, which many machines then read back.
 
-use std::{io, ops::Range};
+use std::ops::Range;
 
-use rotamax_base::{Digest, Error, Hasher, Result};
+use rotamax_base::{Digest, Hasher, Result};
 use rotamax_sources::bucket::Key;
 use serde::{Deserialize, Serialize};
 
-use super::{in_bucket::not_as_sent, progress::note_moved};
+use super::{checksums::Hashing, in_bucket::not_as_sent};
 
 /// A file is cut into about this many stretches, of at least this size.
 const STRETCHES: u64 = 64;
@@ -31,10 +31,8 @@ impl Stretch {
     /// Fails unless the object has the file's length, and these bytes in their place.
     pub(super) fn read_back(&self, key: &Key) -> Result<()> {
         let object = key.object()?.filter(|it| it.len() == self.file_bytes);
-        let mut stored = Hashing::new(object.ok_or_else(not_as_sent)?.stream(self.range.clone()));
-        let read = io::copy(&mut stored, &mut io::sink());
-        read.map_err(|it| it.downcast().unwrap_or_else(Error::from))?;
-        (stored.digest() == self.digest).then_some(()).ok_or_else(not_as_sent)
+        let stored = Hashing::new(object.ok_or_else(not_as_sent)?.stream(self.range.clone()));
+        (stored.read_rest()? == self.digest).then_some(()).ok_or_else(not_as_sent)
     }
 }
 
@@ -72,27 +70,5 @@ impl Cutter {
             Stretch { file: file.to_owned(), file_bytes: self.bytes, range, digest }
         };
         self.closed.iter().copied().chain([self.open.finish()]).zip(starts).map(stretch).collect()
-    }
-}
-
-/// Hashes all that is read through it.
-pub(super) struct Hashing<R>(R, Hasher);
-
-impl<R> Hashing<R> {
-    pub fn new(source: R) -> Self {
-        Self(source, Hasher::default())
-    }
-
-    pub fn digest(&self) -> Digest {
-        self.1.finish()
-    }
-}
-
-impl<R: io::Read> io::Read for Hashing<R> {
-    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
-        let count = self.0.read(out)?;
-        self.1.update(&out[..count]);
-        note_moved(count);
-        Ok(count)
     }
 }

@@ -13,23 +13,20 @@ use rotamax_base::{Digest, Error, Result};
 use rotamax_features::{Catalogue, CatalogueHeader, CataloguePages, catalogue_digest};
 
 use super::{
-    BlockEntry, CATALOGUE, MANIFEST, Manifest, NormalizerWriter, PROGRESS, Provenance, SCHEDULE,
+    BlockEntry, CATALOGUE, Division, MANIFEST, Manifest, NormalizerWriter, PROGRESS, Provenance,
+    SCHEDULE,
+    commit::Commit,
     copies::CatalogueCopy,
     json,
     manifest::format_of_recipe,
-    normalizers_name,
     reader::read_back,
     staging::{
-        Durability, LastCheck, NewFile, Staging, check_destination, local_stand_in, other_writer,
-        resolve, unseat_other_writer,
+        Durability, NewFile, Staging, check_destination, local_stand_in, other_writer, resolve,
+        unseat_other_writer,
     },
     weights_file::WeightsFile,
 };
 use crate::BlockSummary;
-
-/// The class blocks are shared among at most this many files. Each file costs a wait for the disk,
-/// but several can be written at once.
-const WEIGHTS_FILES: u32 = 8;
 
 /// Writes a new model's folder.
 ///
@@ -47,7 +44,7 @@ pub struct ModelWriter {
     block_width: u32,
     /// The classes of each class block.
     pub(super) classes: Vec<Vec<u32>>,
-    blocks_per_file: u32,
+    pub(super) division: Division,
     files: Vec<Mutex<WeightsFile>>,
     penalty: f64,
     pub(super) blocks: Mutex<Vec<Option<BlockEntry>>>,
@@ -124,13 +121,6 @@ impl ModelWriter {
         Self { sources: sources.to_vec(), ..self }
     }
 
-    /// Has the commit put nothing in place unless `check` passes.
-    #[must_use]
-    pub(super) fn with_last_check(mut self, check: LastCheck) -> Self {
-        self.staging.last_check = check;
-        self
-    }
-
     /// Begins a checkpoint: a folder with only the manifest, the class blocks and the trainer's own
     /// account of its `progress`. [`SavedBlocks`](super::SavedBlocks) reads it.
     pub fn checkpoint(
@@ -154,13 +144,10 @@ impl ModelWriter {
     ) -> Self {
         let layout = schedule.layout();
         let count = layout.class_blocks();
-        let blocks_per_file = count.div_ceil(WEIGHTS_FILES);
-        let file = |number: u32| {
-            let blocks = number * blocks_per_file..count.min((number + 1) * blocks_per_file);
-            Mutex::new(WeightsFile::new(number, blocks))
-        };
+        let division = Division::of(config, schedule);
+        let file = |number| Mutex::new(WeightsFile::new(number, division.class_blocks_in(number)));
         Self {
-            files: (0..count.div_ceil(blocks_per_file)).map(file).collect(),
+            files: (0..division.weights_files()).map(file).collect(),
             staging,
             config: Config { epochs: Some(schedule.learning_epochs()), ..config.clone() },
             data_hash,
@@ -169,7 +156,7 @@ impl ModelWriter {
             shape: layout.shape,
             block_width: layout.block_width,
             classes: (0..count).map(|block| schedule.classes_of(block).to_vec()).collect(),
-            blocks_per_file,
+            division,
             penalty: schedule.penalty(),
             blocks: Mutex::new(vec![None; count as usize]),
         }
@@ -177,7 +164,7 @@ impl ModelWriter {
 
     /// The class blocks of each file. Writing is fastest if one thread gives each run, in order.
     pub fn runs_of_blocks(&self) -> Vec<Range<u32>> {
-        runs_of_blocks(self.classes.len() as u32)
+        (0..self.division.weights_files()).map(|it| self.division.class_blocks_in(it)).collect()
     }
 
     /// Takes a finished block, and returns its digest. Each block must be given once.
@@ -194,64 +181,68 @@ impl ModelWriter {
             // A checkpoint is never scored, so it is not worth reading every weight for its figures.
             None => BlockSummary { rows: block.features_used(), nonzeros: 0, squared_norm: 0.0 },
         };
-        let entry = entry_of(block, summary, index / self.blocks_per_file)?;
+        let entry = entry_of(block, summary, self.division.file_of_class_block(index))?;
         let mut file = self.files[entry.file as usize].lock().expect("no writer panicked");
         file.write(&self.staging, index, block.as_bytes())?;
         self.blocks.lock().expect("no writer panicked")[index as usize] = Some(entry);
         Ok(entry.digest)
     }
 
-    /// Begins the file of the normalizers that `epoch` ended with. Those of epoch 0 are not stored,
+    /// Begins the files of the normalizers that `epoch` ended with. Those of epoch 0 are not stored,
     /// because they follow from the data.
     pub fn normalizers(&self, epoch: u32) -> Result<NormalizerWriter> {
         assert!(epoch > 0, "the initial normalizers are not stored");
-        Ok(NormalizerWriter::new(self.staging.create(&normalizers_name(epoch))?, self.shape))
+        let (division, create) = (self.division, self.staging.creator());
+        NormalizerWriter::new(division, move |file| create(&division.normalizers_name(epoch, file)))
+            .map_err(|error| self.staging.explain(error))
     }
 
-    /// Takes an epoch's normalizers from the `file` that [`NormalizerWriter::create`] began. It is a
-    /// hard link where the file system allows, so it costs no writing and no space. `sibling` is an
-    /// earlier model that may have the same file, in case `file` is on another file system.
+    /// Takes an epoch's normalizers from the `files` that [`NormalizerWriter::create`] began. They are
+    /// hard links where the file system allows, so they cost no writing and no space. `sibling` is an
+    /// earlier model that may have the same files, in case these are on another file system.
     pub fn link_normalizers(
         &self,
         epoch: u32,
-        (file, digest): (PathBuf, Digest),
+        files: Vec<(PathBuf, Digest)>,
         sibling: Option<&Path>,
     ) -> Result<()> {
-        let name = normalizers_name(epoch);
-        let twin = sibling
-            .filter(|it| !rotamax_base::address::is_address(it))
-            .map(|folder| folder.join(&name));
-        self.staging.link(&name, &Vec::from_iter(twin.into_iter().chain([file])), digest)
+        let sibling = sibling.filter(|it| !rotamax_base::address::is_address(it));
+        files.into_par_iter().enumerate().try_for_each(|(number, (file, digest))| {
+            let name = self.division.normalizers_name(epoch, number as u32);
+            let twin = sibling.map(|folder| folder.join(&name));
+            self.staging.link(&name, &Vec::from_iter(twin.into_iter().chain([file])), digest)
+        })
     }
 
     /// Puts the model in place, durably. `losses` has one mean loss for each epoch that was run.
     /// The normalizers must have been given for every epoch, or for none.
     pub fn commit(self, losses: &[f64]) -> Result<Manifest> {
-        self.commit_after(losses, |_, _| Ok(()))
+        self.commit_after(losses, |_, _| Ok(()), Commit::PLAIN)
     }
 
     /// Like [`Self::commit`], for a model whose parts another process has made. It is put in place
     /// only once it has been opened, which takes the memory of its catalogue's header again.
     pub fn commit_if_it_opens(self, losses: &[f64]) -> Result<Manifest> {
-        self.commit_after(losses, |folder, _| read_back(folder))
+        self.commit_after(losses, |folder, _| read_back(folder), Commit::PLAIN)
     }
 
     pub(super) fn commit_after(
         self,
         losses: &[f64],
         check: impl FnOnce(&Path, &Manifest) -> Result<()>,
+        commit: Commit,
     ) -> Result<Manifest> {
         let epoch = losses.len() as u32;
         let blocks = self.blocks.into_inner().expect("no writer panicked");
         let mut class_blocks: Vec<_> =
             blocks.into_iter().map(|b| b.expect("every block")).collect();
-        for file in class_blocks.chunks_mut(self.blocks_per_file as usize) {
+        for file in class_blocks.chunk_by_mut(|a, b| a.file == b.file) {
             let mut end = 0;
             for block in file {
                 (block.offset, end) = (end, end + block.bytes);
             }
         }
-        let has = |epoch| self.staging.has(&normalizers_name(epoch));
+        let has = |epoch| self.division.normalizers_names(epoch).all(|it| self.staging.has(&it));
         assert!(
             (1..=epoch).all(|epoch| has(epoch) == has(1)),
             "every epoch's normalizers, or none"
@@ -275,15 +266,10 @@ impl ModelWriter {
         };
         let text = json(&manifest);
         self.staging.write(MANIFEST, &[&text, b"\n"])?;
-        self.staging.commit(|folder| Manifest::parse(&text).and_then(|it| check(folder, &it)))?;
+        let read_back = |folder: &Path| Manifest::parse(&text).and_then(|it| check(folder, &it));
+        self.staging.commit_with(read_back, commit)?;
         Ok(manifest)
     }
-}
-
-/// The class blocks of each file of weights, in a model that has `count` of them.
-pub(super) fn runs_of_blocks(count: u32) -> Vec<Range<u32>> {
-    let each = count.div_ceil(WEIGHTS_FILES);
-    (0..count).step_by(each as usize).map(|first| first..count.min(first + each)).collect()
 }
 
 /// Describes a block for the manifest, unless it has a weight that is not a number.

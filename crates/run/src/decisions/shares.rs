@@ -1,13 +1,15 @@
-//! Who writes which of a model's large files, and how long the leader waits for them.
+//! Who writes which of a model's files, and how long the leader waits for them.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rotamax_base::{Error, Result};
-use rotamax_model::{LargeFile, Stretch};
-use serde::{Deserialize, Serialize};
 
 /// A file's requests take about as long as this many of its bytes.
 const FILE_COST_BYTES: u64 = 4 << 20;
+/// The least and the most memory that a file needs on its way to a bucket. The least is for its thread.
+const BYTES_PER_FILE: [u64; 2] = [1 << 20, 16 << 20];
+/// One file's reading back overlaps the next one's writing, and small files' requests wait together.
+const MOST_FILES_AT_ONCE: usize = 32;
 /// The leader blames itself once so many helpers have failed with a draft to themselves.
 const MOST_LONE_FAILURES: u32 = 3;
 const LEAST_SILENCE: Duration = Duration::from_secs(20);
@@ -61,39 +63,32 @@ impl Helpers {
     }
 }
 
-/// What one process is to do in a round.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Share {
-    /// The files to write, with about their sizes.
-    pub files: Vec<(LargeFile, u64)>,
-    /// What to read back.
-    pub stretches: Vec<Stretch>,
-}
-
-impl Share {
-    /// Returns about its size.
-    pub fn bytes(&self) -> u64 {
-        self.files.iter().map(|it| it.1).chain(self.stretches.iter().map(Stretch::bytes)).sum()
-    }
-}
-
-/// Gives each file, from the largest down, to the first of the helpers that have the least so far. No share is empty.
-pub fn deal(mut files: Vec<(LargeFile, u64)>, helpers: usize) -> Vec<Share> {
-    let mut shares = vec![(0, Share::default()); helpers.min(files.len())];
-    files.sort_by_key(|&(_, bytes)| std::cmp::Reverse(bytes));
-    for file in files {
+/// Gives each piece of work, from the largest down, to the first of the helpers that have the least so far. No share is empty.
+pub fn deal<T>(mut work: Vec<T>, bytes: impl Fn(&T) -> u64, helpers: usize) -> Vec<Vec<T>> {
+    let mut shares = Vec::from_iter((0..helpers.min(work.len())).map(|_| (0, Vec::new())));
+    work.sort_by_key(|it| std::cmp::Reverse(bytes(it)));
+    for piece in work {
         let (load, share) = shares.iter_mut().min_by_key(|it| it.0).expect("there are helpers");
-        *load += file.1 + FILE_COST_BYTES;
-        share.files.push(file);
+        *load += bytes(&piece) + FILE_COST_BYTES;
+        share.push(piece);
     }
     shares.into_iter().map(|it| it.1).collect()
 }
 
-/// Gives the stretches to the helpers in turn.
-pub fn deal_stretches(stretches: &[Stretch], helpers: usize) -> Vec<Share> {
-    let own = |first| stretches.iter().skip(first).step_by(helpers).cloned().collect();
-    let share = |first| Share { files: Vec::new(), stretches: own(first) };
-    (0..helpers.min(stretches.len())).map(share).collect()
+/// Orders processes so that each machine has one before any has two. Those of one machine share its link.
+pub fn machine_by_machine<T, M: Ord>(processes: Vec<T>, machine: impl Fn(&T) -> M) -> Vec<T> {
+    let mut counts = BTreeMap::<M, u32>::new();
+    let rank = |it| (*counts.entry(machine(&it)).and_modify(|it| *it += 1).or_default(), it);
+    let mut ranked = Vec::from_iter(processes.into_iter().map(rank));
+    ranked.sort_by_key(|it| it.0);
+    ranked.into_iter().map(|it| it.1).collect()
+}
+
+/// Returns how many of its files a helper writes at once, if the largest has `largest_bytes`. It may fetch `memory_bytes`
+/// ahead, and send as much.
+pub fn files_at_once(memory_bytes: u64, largest_bytes: u64, files: usize) -> usize {
+    let each = (2 * largest_bytes).clamp(BYTES_PER_FILE[0], BYTES_PER_FILE[1]);
+    ((memory_bytes / each) as usize).min(MOST_FILES_AT_ONCE).min(files).max(1)
 }
 
 /// Returns how long the writing of a model may show no progress. It grows with the rounds that the run has had, so a
@@ -158,6 +153,19 @@ mod tests {
         assert_eq!(failures(1000, |_| false), Err(7));
         assert_eq!(failures(1, |_| false), Err(1));
         assert_eq!(Helpers::default().choose(Vec::new()), Ok(Vec::new()));
+    }
+
+    #[test]
+    fn the_largest_files_go_to_different_machines() {
+        let helpers = machine_by_machine(vec!["a1", "a2", "a3", "b1", "b2", "c1"], |it| &it[..1]);
+        assert_eq!(helpers, ["a1", "b1", "c1", "a2", "b2", "a3"]);
+        let shares = deal(vec![1, 90, 2, 80, 3], |it| it << 20, 3);
+        assert_eq!(shares, [vec![90], vec![80], vec![3, 2, 1]]);
+    }
+
+    #[test]
+    fn small_files_wait_for_a_store_together() {
+        assert_eq!([1000, 100 << 20].map(|it| files_at_once(16 << 20, it, 12)), [12, 1]);
     }
 
     #[test]

@@ -17,7 +17,10 @@ use rotamax_base::{Digest, Error, Hasher, Result, interruption::Interruption};
 
 use super::{
     ahead::{ObjectFile, extents, pool::ReadAhead},
-    cloud::bucket::{Key, PART_BYTES, in_scratch_folder, scratch_file},
+    cloud::{
+        FULL_REQUEST_BYTES,
+        bucket::{Key, PART_BYTES, in_scratch_folder, scratch_file},
+    },
 };
 
 /// Transfers take this share of the process's memory, within these bounds.
@@ -110,6 +113,25 @@ pub fn side_by_side<T: Sync, R: Send>(
     results.into_iter().map(|it| it.1).collect()
 }
 
+/// Runs two pieces of work that mostly wait for a store, at once if a thread can be started.
+pub fn both<A: Send, B>(first: impl Fn() -> A + Sync, second: impl FnOnce() -> B) -> (A, B) {
+    let interruption = Interruption::of_this_thread();
+    thread::scope(|scope| {
+        let helper = thread::Builder::new().name("transfer".into()).stack_size(STACK_BYTES);
+        let helper = helper.spawn_scoped(scope, || {
+            interruption.adopt_this_thread();
+            first()
+        });
+        match helper {
+            Ok(helper) => {
+                let second = second();
+                (helper.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), second)
+            }
+            Err(_) => (first(), second()),
+        }
+    })
+}
+
 /// Makes each local file the object of its key, as [`Key::upload`] does.
 pub fn upload_all(files: &[(Key, PathBuf)]) -> Result<()> {
     let open = |path: &PathBuf| File::open(path).map_err(|it| Error::from(it).at(path.display()));
@@ -162,6 +184,19 @@ pub fn with_stream<T>(
     file.plan(|window| extents::of_stream(0..file.bytes(), window));
     let mut stream = Arc::new(file).stream_from(0);
     read(&mut stream).map(Some)
+}
+
+/// Like [`with_stream`], for an object of which about these `bytes` have just been written. If one request carries
+/// that much, no other is made.
+pub fn with_stream_of<T>(
+    key: &Key,
+    bytes: u64,
+    read: impl FnOnce(&mut dyn Read) -> Result<T>,
+) -> Result<Option<T>> {
+    if bytes > FULL_REQUEST_BYTES {
+        return with_stream(key, read);
+    }
+    key.stream()?.map(|mut stream| read(&mut stream)).transpose()
 }
 
 /// Copies an object to a file in `$TMPDIR` that has no name. Returns `None` if it is missing.

@@ -25,7 +25,7 @@ use super::{
     failure::{Cause, Failure, is_no_such_key, source_of, status_of},
     flaw::Flaw,
     listing::every_key,
-    object::{describe, doubting_absence, is_any_listed},
+    object::{Download, describe, doubting_absence, is_any_listed},
 };
 
 /// A larger file is sent in parts of this size, or in [`MOST_PARTS`] larger ones.
@@ -113,6 +113,19 @@ impl Key {
         let key = self.path.as_ref();
         match doubting_absence(&self.bucket, key, || describe(&self.bucket, key)) {
             Ok(about) => Ok(Some(Object { bucket: self.bucket.clone(), about })),
+            Err(Failure { cause: Cause::Missing, .. }) => Ok(None),
+            Err(failure) => Err(self.explain(failure)),
+        }
+    }
+
+    /// Asks for all of the object at once, without first asking for its size. Returns `None` if it is missing.
+    pub(crate) fn stream(&self) -> Result<Option<impl io::Read + use<>>> {
+        let get = || {
+            let (bucket, path) = (self.bucket.store(), self.path.clone());
+            async move { bucket.get(&path).await }
+        };
+        match doubting_absence(&self.bucket, self.path.as_ref(), || ask(get)) {
+            Ok(answer) => Ok(Some(Download::from_answer(self.bucket.clone(), answer))),
             Err(Failure { cause: Cause::Missing, .. }) => Ok(None),
             Err(failure) => Err(self.explain(failure)),
         }

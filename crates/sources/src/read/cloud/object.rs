@@ -167,7 +167,7 @@ type Body = BoxStream<'static, object_store::Result<Bytes>>;
 ///
 /// An answer may end early, because the store cut it short, or because the link or the consumer was
 /// so slow that it timed out. So each request starts at the first byte that has not arrived.
-struct Download {
+pub(super) struct Download {
     object: Object,
     /// The bytes that have not arrived yet.
     missing: Range<u64>,
@@ -183,6 +183,13 @@ impl Download {
     fn new(object: Object, missing: Range<u64>, request_bytes: u64) -> Self {
         let ready = Bytes::new();
         Self { object, missing, request_bytes, ready, body: None, fruitless_requests: 0 }
+    }
+
+    /// Goes on from the answer to a request for a whole object.
+    pub(super) fn from_answer(bucket: Arc<Client>, answer: GetResult) -> Self {
+        let (object, bytes) = (Object { bucket, about: answer.meta.clone() }, answer.meta.size);
+        let body = Some((answer.into_stream(), bytes));
+        Self { body, ..Self::new(object, 0..bytes, FULL_REQUEST_BYTES) }
     }
 
     fn fill(&mut self) -> Result<()> {

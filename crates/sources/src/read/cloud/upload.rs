@@ -27,6 +27,7 @@ pub struct Upload {
     /// How many parts may be in memory, with the one that is being filled.
     most_parts: usize,
     filling: Vec<u8>,
+    expected_bytes: usize,
     bytes: u64,
     /// The store's name for the upload, from when it needs more than one request.
     id: Option<String>,
@@ -35,13 +36,14 @@ pub struct Upload {
 }
 
 impl Upload {
-    /// Makes no request. It keeps `memory_bytes`, or one part if that is more.
+    /// Makes no request. It keeps `memory_bytes`, or one part if that is more, unless the object is smaller.
     pub fn new(key: Key, expected_bytes: u64, memory_bytes: u64) -> Self {
         let part_bytes = PART_BYTES.max(ROOM_FOR_ERROR * expected_bytes / MOST_PARTS);
         let (filling, bytes, id, sending, sent) = Default::default();
         let (part_bytes, most_parts) =
             (part_bytes as usize, (memory_bytes / part_bytes).max(1) as usize);
-        Self { key, part_bytes, most_parts, filling, bytes, id, sending, sent }
+        let expected_bytes = expected_bytes as usize;
+        Self { key, part_bytes, most_parts, filling, expected_bytes, bytes, id, sending, sent }
     }
 
     /// Appends to the object. It waits only if all of its memory is on the way to the store.
@@ -53,8 +55,11 @@ impl Upload {
                 self.await_parts(self.most_parts - 1)?;
             }
             let room = self.part_bytes - self.filling.len();
-            self.filling.reserve_exact(room);
             let (now, later) = bytes.split_at(room.min(bytes.len()));
+            if self.filling.spare_capacity_mut().len() < now.len() {
+                let more = self.expected_bytes.max(self.bytes as usize);
+                self.filling.reserve_exact(more.min(room));
+            }
             self.filling.extend_from_slice(now);
             bytes = later;
         }
