@@ -43,6 +43,13 @@ struct LostBlock {
     may_get_stand_in: bool,
 }
 
+impl LostBlock {
+    /// The object that the job trains from.
+    fn wanted(&self) -> Object {
+        self.stand_in.unwrap_or(self.original)
+    }
+}
+
 /// The nodes that are up, and have loaded the example block with this number for this schedule.
 pub(super) fn holders(
     cluster: &Cluster,
@@ -66,11 +73,11 @@ impl Job {
 
     /// Collects the saves that have ended, and starts others. Returns the objects that have no copy, and
     /// whose blocks may yet be saved in this way.
-    pub(super) fn review_rescue(&mut self, cluster: &mut Cluster) -> Vec<Digest> {
+    pub(super) fn review_rescue(&mut self, cluster: &mut Cluster) -> BTreeSet<Digest> {
         let Some(schedule) = self.schedule.filter(|_| self.data.is_some()) else {
             // Its tasks would keep their copies for ever.
             self.rescue = Rescue::default();
-            return Vec::new();
+            return BTreeSet::new();
         };
         let saved = self.rescue.collect(cluster);
         self.record_stand_ins(cluster, saved);
@@ -88,7 +95,15 @@ impl Job {
             })
         });
         let lost = Vec::from_iter(lost);
-        self.rescue.start(cluster, schedule, &lost, self.submission.replicas)
+        let hopeful = self.rescue.start(cluster, schedule, &lost, self.submission.replicas);
+        if let Some(laps) = self.work.laps_mut() {
+            let is_beyond_rescue = |it: &&LostBlock| {
+                cluster.is_missing(&it.wanted()) && !hopeful.contains(&it.wanted().digest)
+            };
+            let numbers = lost.iter().filter(is_beyond_rescue).map(|it| it.number);
+            laps.training.set_beyond_rescue(numbers.collect());
+        }
+        hopeful
     }
 
     fn record_stand_ins(&mut self, cluster: &mut Cluster, saved: Vec<(u32, Object)>) {
@@ -116,11 +131,11 @@ impl Rescue {
         schedule: Object,
         lost: &[LostBlock],
         replicas: u8,
-    ) -> Vec<Digest> {
+    ) -> BTreeSet<Digest> {
         self.lacking.retain(|number, _| lost.binary_search_by_key(number, |it| it.number).is_ok());
-        let mut hopeful = Vec::new();
+        let mut hopeful = BTreeSet::new();
         for block in lost {
-            let (number, wanted) = (block.number, block.stand_in.unwrap_or(block.original));
+            let (number, wanted) = (block.number, block.wanted());
             let mut unasked = self.unasked(cluster, schedule, block);
             let is_being_saved = self.saves.contains_key(&number);
             hopeful.extend((is_being_saved || !unasked.is_empty()).then_some(wanted.digest));

@@ -86,6 +86,8 @@ pub(super) struct Training {
     data: DataRecord,
     /// The numbers of the example blocks whose objects in `data` have been replaced by stand-ins.
     stand_ins: Vec<u32>,
+    /// The numbers of the missing example blocks that no node can save again from its memory.
+    beyond_rescue: BTreeSet<u32>,
     /// Whether the data can be read again from files.
     has_files: bool,
     schedule: Object,
@@ -146,6 +148,7 @@ impl Training {
             config: submission.config.with_epochs_for(data.shape),
             data,
             stand_ins: Vec::new(),
+            beyond_rescue: BTreeSet::new(),
             has_files,
             schedule,
             costs: LapCosts::estimated(footprint.layout()),
@@ -419,18 +422,23 @@ impl Training {
         self.stand_ins.push(number);
     }
 
+    /// Notes the missing example blocks that each node has been asked to save again, and has said that it lacks.
+    pub fn set_beyond_rescue(&mut self, numbers: BTreeSet<u32>) {
+        self.beyond_rescue = numbers;
+    }
+
     /// Stops counting on caches for an example block that `loader` could get from nowhere. A node keeps
     /// a slice that it no longer holds only until it needs the memory, and does not report that. The
-    /// other nodes may only have been out of reach, so they still count while a stored copy may return.
+    /// other nodes may only have been out of the loader's reach, so they count until they have been asked.
     fn note_not_cached(&self, cluster: &mut Cluster, loader: &NodeName, input: Digest) {
         for (block, object) in (0..).zip(&self.data.example_blocks) {
             if object.digest != input || cluster.replicas.has(object) {
                 continue;
             }
-            let is_missing = cluster.is_missing(object);
+            let is_gone = cluster.is_missing(object) && self.beyond_rescue.contains(&block);
             let cached = cluster.members.iter().filter(|member| {
                 member.slice_of(self.schedule).is_some_and(|run| run.contains(block))
-                    && (member.name() == loader || (is_missing && !self.holds(member.name())))
+                    && (member.name() == loader || (is_gone && !self.holds(member.name())))
             });
             for node in Vec::from_iter(cached.map(|member| member.name().clone())) {
                 cluster.members.set_slice(&node, self.schedule, None);

@@ -1,7 +1,7 @@
 //! Uploaded data whose last copies are in the nodes' memory, or on nodes that are down.
 
 use rotamax_base::ErrorKind;
-use rotamax_sim::Values;
+use rotamax_sim::{Values, network::cut};
 use rotamax_wire::JobState;
 
 use crate::*;
@@ -48,6 +48,48 @@ fn an_example_block_whose_disks_are_lost_is_saved_again_from_memory() {
         eventually("every block has two copies", is_saved).await;
         cluster.nodes().into_iter().for_each(|node| cluster.lose_power(node));
         cluster.nodes().into_iter().for_each(|node| cluster.boot(node));
+        assert_finishes(&cluster, job).await;
+    });
+}
+
+/// For a minute, the nodes that have room for the block cannot reach the one that has it in memory.
+#[test]
+fn a_broken_link_to_the_last_memory_of_a_block_fails_no_job() {
+    on_many_seeds(|| async {
+        // The leader could otherwise load the block, and pass it on.
+        let (leader, mut nodes) = (4, NodePlan::large(5));
+        nodes[leader].slice_budget = 1;
+        let plan = JobPlan { replicas_per_slice: Some(4), ..long_job() };
+        let (cluster, job) = start_job(nodes, plan).await;
+        as_soon_as("two epochs are committed", async || counter(job) >= 2).await;
+        let block = example_block(job);
+        let keeper = cluster.others(&holders(block))[0];
+        let others = cluster.others(&[keeper, leader]);
+        let set_disks =
+            |fault| [keeper, leader].iter().for_each(|&it| disk::fail_writes(it, fault));
+        let mut partition = None;
+        let lose_the_block = async {
+            for node in cluster.others(&[keeper]) {
+                cluster.crash(node);
+                let (before, copies) = (disk::image(node), disk::all_copies());
+                disk::replace(node, disk::Image::default());
+                let kept = copies.iter().map(|it| it.1.object.digest).filter(|&it| it != block);
+                kept.for_each(|digest| disk::put_back(node, &before, digest));
+            }
+            assert!(holders(block).is_empty());
+            cluster.boot(leader);
+            sleep(seconds(20)).await;
+            others.iter().for_each(|&node| cluster.boot(node));
+            sleep(seconds(10)).await;
+            assert_eq!(cluster.leader().await, leader);
+            set_disks(Some(ErrorKind::NoCapacity));
+            partition = Some(cut(&[keeper], &others));
+        };
+        cluster.pause(keeper, lose_the_block).await;
+        sleep(seconds(60)).await;
+        assert!(holders(block).is_empty(), "the block found a way to a disk");
+        drop(partition);
+        set_disks(None);
         assert_finishes(&cluster, job).await;
     });
 }
