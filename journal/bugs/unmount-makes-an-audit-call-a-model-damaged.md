@@ -9,6 +9,9 @@ more.
 
 **Test.** `tests/bugs/cases/unmount-makes-an-audit-call-a-model-damaged.py`.
 
+**It came back once,** in a run of the whole suite: the volume went between the look at the folder and the reading of its list of checksums.
+A failed opening now looks at the folder again. `a_folder_that_goes_away_as_it_is_opened_is_not_called_damaged` holds the reader up at that point.
+
 **Cost.** None is known.
 
 **Found by:** the fault checker, in its profiles with an archive.

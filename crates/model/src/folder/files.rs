@@ -65,7 +65,8 @@ impl Files {
     fn open_folder(path: &Path) -> Result<Self> {
         let (folder, list) = match InBucket::at(path) {
             Some(bucket) => bucket.current().map(|(folder, list)| (folder, list.bytes.to_vec()))?,
-            None => read_local_list(path)?,
+            // If the volume went away after the folder was found, a second look finds no model to blame.
+            None => read_local_list(path).or_else(|_| read_local_list(path))?,
         };
         let not_a_list = || damaged(&path.join(CHECKSUMS), "it is not a list of checksums");
         let checksums = Checksums::parse(&list).ok_or_else(not_a_list)?;

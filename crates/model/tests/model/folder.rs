@@ -26,6 +26,23 @@ fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     found
 }
 
+/// A pipe in the place of the pointer holds the reader up, once it has found the folder.
+#[test]
+fn a_folder_that_goes_away_as_it_is_opened_is_not_called_damaged() {
+    let fixture = Fixture::random(21, 100, 8, 0);
+    let (model, pipe) = (fixture.path("model"), fixture.path("model/current.json"));
+    fixture.write(&model).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let error = std::thread::scope(|scope| {
+        let reader = scope.spawn(|| Folder::open(&model).map(drop).unwrap_err());
+        let writer = fs::File::options().write(true).open(&pipe).unwrap();
+        fs::rename(&model, fixture.path("away")).unwrap();
+        drop(writer);
+        reader.join().unwrap()
+    });
+    assert!(error.message.contains("there is no such model"), "{error}");
+}
+
 #[test]
 fn what_is_written_is_read_back() {
     let fixture = Fixture::random(21, 100, 8, 0);
