@@ -200,6 +200,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [final-check.md](final-check.md) | The last check of every promise, with every failure and miss. |
 | [final-trials.md](final-trials.md) | A user's trials of the final code: programs for 0.9.0, tables from Spark and others, the last fixes, and the older reproductions. |
 | [tests-without-their-fixes.md](tests-without-their-fixes.md) | Each recent fix was taken out, part by part, to see which test fails. Tests were added where none did. |
+| [unsteady-tests.md](unsteady-tests.md) | Why some tests failed now and then, and which of those failures were the product's. |
 | [changed-tests-0.13.md](changed-tests-0.13.md) | An independent reading of every test that 0.13.0 changed. |
 | [test-time.md](test-time.md) | Where the time of `make test` goes. |
 | [newcomer.md](newcomer.md) | What tripped a reader who followed the manual from a clone, and what was cut from it. |

@@ -72,3 +72,12 @@ These were changed after the reading too. Another tester read all but the clone'
 - `test_iceberg.py` accepts either guard's words for an output inside a table, and `test_stores.py` gives its Iceberg log a real name.
 - `state-in-a-bucket-takes-the-leader-past-its-memory` and `cloned-member-runs-beside-its-original` each showed their bug once on a crowded machine. They are open again, and marked `May not show`.
 - `users_take_turns_and_the_queue_survives_a_restart` failed once, when the last job's schedule was ready first and it had the idle node for a quarter of a second. A start that a job gives up to those before it no longer counts.
+
+## Set-ups that raced
+
+[unsteady-tests.md](unsteady-tests.md) has the causes. No verdict, limit or seed of these has changed.
+
+| Test | Change |
+|---|---|
+| `full-memory-and-disk-save-no-lost-block`, `full-node-never-saves-lost-blocks-again` | They also wait until the third node has loaded the rows, which their text takes for granted. |
+| `one-expired-token-fails-an-admitted-job`, `googles-expired-token-fails-an-admitted-job` | The nodes are restarted while the job is queued, so that it must fetch its file again and meet the fault. |

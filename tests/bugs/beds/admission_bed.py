@@ -40,6 +40,19 @@ def submit(*words, timeout=120):
     return ask("submit", *words, timeout=timeout)["job"]
 
 
+def queue_behind_another(cluster, data, address):
+    """Starts a long job on `data`, and admits one on `address` that must wait for its disk. Returns
+    their numbers. When the first is deleted, the second fetches its files again."""
+    options = "--shared", "--exact", "--max-model-size", "40MiB", "--epochs"
+    running, job = submit(data, *options, 300, timeout=40), submit(address, *options, 1, timeout=40)
+    # The node that has measured the job keeps what it has fetched, and may be asked to read again.
+    cluster.kill(*cluster.nodes)
+    cluster.up()
+    if (state := cluster.job(job)).get("state") != "queued" or not state["admitted"]:
+        no_case(f"the job is not queued: {describe(state)}")
+    return running, job
+
+
 def out_of_memory(cluster, nodes=None):
     """What the nodes' logs say about running out of memory, as one text for each node that did."""
     found = {node: _OUT_OF_MEMORY.search(cluster.log(node)) for node in nodes or cluster.nodes}

@@ -26,6 +26,8 @@ def problem(memory, seconds):
     )
     ask("submit", data, "--epochs", 1000, "--replicas-per-slice", 3)
     until(lambda: cluster.job(1).get("committed_epoch", 0) > 5, 90) or no_case("no epoch ended")
+    # The first two nodes train while the third is still loading, over its slow link.
+    until(lambda: cluster.has_loaded(1, "node-2"), 90) or no_case("the third node did not load")
     blocks, others = cluster.example_blocks(1), cluster.nodes[:2]
     cluster.kill(*others)
     for node in others:

@@ -5,7 +5,7 @@ finishes once the fault has ended, as it does after S3's ExpiredToken."""
 
 import time
 
-from admission_bed import describe, follow, patient_cluster, submit
+from admission_bed import describe, follow, patient_cluster, queue_behind_another
 from bed import bug, isolate, no_case, right, run, synth
 from google_bed import Google, error
 
@@ -14,18 +14,12 @@ store, data = Google(), synth(rows=4000, features=5000, classes=4000)
 store.token_seconds = 1  # So that every request needs a new token, as one does each hour.
 store.put_folder(data, "week")
 cluster = patient_cluster(4, "--disk", "67MiB", "--set", "node-3:disk=153MiB")
-options = "--shared", "--exact", "--max-model-size", "40MiB", "--epochs"
 
 
 def after(prefix, fault, seconds):
     store.trouble = lambda request: None
-    running, job, met = (
-        submit(data, *options, 300, timeout=40),
-        submit("gs://shop/week/", *options, 1, timeout=40),
-        [],
-    )
-    if (state := cluster.job(job)).get("state") != "queued" or not state["admitted"]:
-        no_case(f"the job is not queued: {describe(state)}")
+    running, job = queue_behind_another(cluster, data, "gs://shop/week/")
+    met = []
     time.sleep(2)
 
     def trouble(request):

@@ -4,24 +4,18 @@ fails for good, as bad input, though the next request would have succeeded.
 
 Right: an admitted job finishes by itself once the fault has ended, as it does after a 503."""
 
-from admission_bed import describe, follow, patient_cluster, submit
+from admission_bed import describe, follow, patient_cluster, queue_behind_another
 from bed import bug, no_case, right, run, synth
 from buckets_bed import Store, error
 
 store, data = Store(), synth(rows=4000, features=5000, classes=4000)
 store.put_folder(data, "week")
 cluster = patient_cluster(4, "--disk", "67MiB", "--set", "node-3:disk=153MiB")
-options = "--shared", "--exact", "--max-model-size", "40MiB", "--epochs"
 
 
 def after_one(*faults):
     faults = list(faults)
-    running, job = (
-        submit(data, *options, 300, timeout=40),
-        submit("s3://shop/week/", *options, 1, timeout=40),
-    )
-    if (state := cluster.job(job)).get("state") != "queued" or not state["admitted"]:
-        no_case(f"the job is not queued: {describe(state)}")
+    running, job = queue_behind_another(cluster, data, "s3://shop/week/")
 
     def fault(request):
         with store.lock:
