@@ -81,3 +81,4 @@ These were changed after the reading too. Another tester read all but the clone'
 |---|---|
 | `full-memory-and-disk-save-no-lost-block`, `full-node-never-saves-lost-blocks-again` | They also wait until the third node has loaded the rows, which their text takes for granted. |
 | `one-expired-token-fails-an-admitted-job`, `googles-expired-token-fails-an-admitted-job` | The nodes are restarted while the job is queued, so that it must fetch its file again and meet the fault. |
+| `state-in-a-bucket-takes-the-leader-past-its-memory` | Its bug is fixed, so it must pass, and has lost the mark `May not show`. Stricter. |

@@ -13,8 +13,10 @@ const _: () = assert!(STACK_BYTES as u64 <= PLANNED_STACK_BYTES);
 const TRIMS_PER_RELEASE_OF_PAGES: u32 = 20;
 
 /// Installs the crash handlers, limits the allocator, and returns a tokio runtime that suits
-/// `threads` threads of arithmetic, or as many as fit. Call it before any thread is started.
+/// `threads` threads of arithmetic, or as many as fit. Call it before any thread is started. An earlier thread gets
+/// a heap of its own, which later threads then share, and which never shrinks as `RLIMIT_DATA` counts.
 pub fn prepare(threads: u32, memory_bytes: u64) -> Result<Runtime> {
+    debug_assert_eq!(fs::read_dir("/proc/self/task").map_or(1, Iterator::count), 1, "threads");
     crate::crash::install()?;
     rotamax_base::limit_allocator_slack(allocator_slack_bytes(memory_bytes));
     rotamax_base::job_memory::keep_accounts();

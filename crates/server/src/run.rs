@@ -198,8 +198,8 @@ impl Settings {
 /// then ends the process. `check` is called first, once any threads that it starts keep to the memory budget.
 pub fn run(settings: Settings, check: impl FnOnce(&Settings) -> Result<()>) -> Result<Infallible> {
     let _lock = FolderLock::acquire(&settings.folder)?;
-    resident_code::limit(settings.memory_bytes);
     let threads = process::prepare(settings.threads, settings.memory_bytes)?;
+    resident_code::limit(settings.memory_bytes);
     check(&settings)?;
     threads.block_on(serve(settings, 0, drop))
 }

@@ -2,8 +2,6 @@
 unit, as they do with etcd. So none ends or restarts by itself while a few users train and no fault
 happens."""
 
-# May not show: it depends on how the jobs overlap.
-
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor

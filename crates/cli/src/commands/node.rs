@@ -89,7 +89,6 @@ impl Args {
             Some(state) => {
                 let outputs = self.output_root.iter().map(|it| ("--output-root", Path::new(it)));
                 let state = open_state(state, &Vec::from_iter(outputs))?;
-                await_state(&state)?;
                 RecordsHome::Store { state, nodes: ASSUMED_NODES, keeps_backups: false }
             }
             None => RecordsHome::Etcd {

@@ -89,13 +89,13 @@ enum Printed<'a> {
 }
 
 pub fn run(args: Args, global: &Global) -> Result<()> {
-    let health = args.node.health.as_ref().map(Address::resolve).transpose()?;
-    let mut starting = Starting::begin(health)?;
-    let order = args.order().map_err(|error| args.blame(error))?;
     let in_cgroup = process::cgroup_memory_bytes().map_or(u64::MAX, |bytes| bytes / 4 * 3);
     let memory = args.memory.unwrap_or_else(|| default_memory().min(ByteSize(in_cgroup)));
     check_memory(memory)?;
     let threads = process::prepare(args.node.threads(), memory.0)?;
+    let health = args.node.health.as_ref().map(Address::resolve).transpose()?;
+    let mut starting = Starting::begin(health)?;
+    let order = args.order().map_err(|error| args.blame(error))?;
     let mut apart = vec![("--out", args.out.as_path())];
     apart.extend(args.data.iter().map(|path| ("the data in", path.as_path())));
     apart.extend(args.warm_start.as_deref().map(|path| ("--warm-start", path)));
