@@ -162,7 +162,8 @@ impl ClassBlock {
             rows,
             cast_slice(losses),
         ];
-        let mut bytes = Buffer::zeroed(sections.iter().map(|section| section.len()).sum());
+        let mut bytes =
+            Buffer::with_any_contents(sections.iter().map(|section| section.len()).sum());
         let mut start = 0;
         for section in sections {
             bytes[start..][..section.len()].copy_from_slice(section);

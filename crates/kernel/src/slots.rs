@@ -47,12 +47,35 @@ struct Bucket {
 const OVERFLOWED: u32 = u32::MAX;
 
 impl Bucket {
+    /// Adds an entry in front of the others. If its address depended on what the bucket has, the next feature's
+    /// reads might have to wait for this one's.
+    #[inline(always)]
+    fn push(&mut self, feature: u32, slot: u32) {
+        self.features.copy_within(..BUCKET_ENTRIES - 1, 1);
+        self.slots.copy_within(..BUCKET_ENTRIES - 1, 1);
+        (self.features[0], self.slots[0], self.used) = (feature, slot, self.used + 1);
+    }
+
     #[inline(always)]
     fn find<S: Simd>(&self, feature: u32) -> u32 {
         let [features, _]: &[[u32; 8]; 2] = must_cast_ref(self);
         let matches = S::lanes_equal(features, feature) | 1 << BUCKET_ENTRIES;
         self.slots[matches.trailing_zeros() as usize]
     }
+}
+
+/// The place of a feature's word, and its bit there if it is hashed. Features that are about equally
+/// common are in random order, so the filter needs no hash, and its busiest bits lie together.
+#[inline(always)]
+fn word_and_bit(feature: u32, filter_mask: u32) -> (u32, u32) {
+    let in_filter = COMMON_FEATURES.wrapping_add((feature / 32) & filter_mask);
+    (select_unpredictable(feature < COMMON_FEATURES, feature, in_filter), 1 << (feature % 32))
+}
+
+/// The first of so many `buckets` in which to look for a hashed feature (Fibonacci hashing).
+#[inline(always)]
+fn home(feature: u32, buckets: usize) -> usize {
+    ((u64::from(feature.wrapping_mul(0x9e37_79b9)) * buckets as u64) >> 32) as usize
 }
 
 /// The slots of a table that has rows only for the features that its class block uses.
@@ -99,30 +122,17 @@ impl SparseSlots {
             + 16 * u64::from(capacity)
     }
 
-    /// The place of a feature's word, and its bit there if it is hashed. Features that are about equally
-    /// common are in random order, so the filter needs no hash, and its busiest bits lie together.
-    #[inline(always)]
-    fn word_and_bit(&self, feature: u32) -> (u32, u32) {
-        let in_filter = COMMON_FEATURES.wrapping_add((feature / 32) & self.filter_mask);
-        (select_unpredictable(feature < COMMON_FEATURES, feature, in_filter), 1 << (feature % 32))
-    }
-
-    /// The first bucket in which to look for a hashed feature (Fibonacci hashing).
-    #[inline(always)]
-    fn home(&self, feature: u32) -> usize {
-        ((u64::from(feature.wrapping_mul(0x9e37_79b9)) * self.bucket_count as u64) >> 32) as usize
-    }
-
     /// Prefetches the bucket that has a hashed feature, or that will get it.
     #[inline(always)]
     pub fn prefetch_bucket(&self, feature: u32) {
-        prefetch(self.buckets.as_ptr().wrapping_add(self.home(feature)), 1);
+        prefetch(self.buckets.as_ptr().wrapping_add(home(feature, self.bucket_count)), 1);
     }
 
     /// The feature's slot, or 0 if it has none.
     #[inline(always)]
     fn find<S: Simd>(&self, feature: u32) -> u32 {
-        let ((place, bit), is_common) = (self.word_and_bit(feature), feature < COMMON_FEATURES);
+        let ((place, bit), is_common) =
+            (word_and_bit(feature, self.filter_mask), feature < COMMON_FEATURES);
         let word = self.words[place as usize];
         match word & select_unpredictable(is_common, 0, bit) {
             0 => select_unpredictable(is_common, word, 0),
@@ -132,7 +142,7 @@ impl SparseSlots {
 
     #[inline(always)]
     fn find_hashed<S: Simd>(&self, feature: u32) -> u32 {
-        let mut place = self.home(feature);
+        let mut place = home(feature, self.bucket_count);
         let mut slot = self.buckets[place].find::<S>(feature);
         while slot == OVERFLOWED {
             std::hint::cold_path();
@@ -151,7 +161,7 @@ impl SparseSlots {
             features.chunks(FEATURES_AT_ONCE).zip(slots.chunks_mut(FEATURES_AT_ONCE))
         {
             for (place, &feature) in places.iter_mut().zip(features) {
-                *place = self.word_and_bit(feature).0;
+                *place = word_and_bit(feature, self.filter_mask).0;
             }
             S::gather(&self.words, &places[..features.len()], slots);
             let mut count = 0;
@@ -185,27 +195,27 @@ impl SparseSlots {
     /// Makes the features that have the slots from `first_slot` on findable.
     #[inline(always)]
     fn insert_from(&mut self, first_slot: usize) {
-        for slot in first_slot..self.len() {
-            if let Some(&later) = self.feature_by_slot.get(slot + BUCKETS_AHEAD) {
-                self.prefetch_bucket(later);
+        let (words, buckets) = (&mut self.words[..], &mut self.buckets[..self.bucket_count]);
+        let (features, count) = (&self.feature_by_slot[first_slot..], buckets.len());
+        for (number, &feature) in features.iter().enumerate() {
+            if let Some(&later) = features.get(number + BUCKETS_AHEAD) {
+                prefetch(buckets.as_ptr().wrapping_add(home(later, count)), 1);
             }
-            let (feature, slot) = (self.feature_by_slot[slot], slot as u32);
+            let slot = (first_slot + number) as u32;
             if feature < COMMON_FEATURES {
-                self.words[feature as usize] = slot;
+                words[feature as usize] = slot;
                 continue;
             }
-            let ((word, bit), mut place) = (self.word_and_bit(feature), self.home(feature));
-            self.words[word as usize] |= bit;
+            let (word, bit) = word_and_bit(feature, self.filter_mask);
+            words[word as usize] |= bit;
+            let mut place = home(feature, count);
             loop {
-                let bucket = &mut self.buckets[place];
-                let entry = bucket.used as usize;
-                if entry < BUCKET_ENTRIES {
-                    (bucket.features[entry], bucket.slots[entry]) = (feature, slot);
-                    bucket.used += 1;
-                    break;
+                let bucket = &mut buckets[place];
+                if (bucket.used as usize) < BUCKET_ENTRIES {
+                    break bucket.push(feature, slot);
                 }
                 bucket.slots[BUCKET_ENTRIES] = OVERFLOWED;
-                place = (place + 1) % self.bucket_count;
+                place = (place + 1) % count;
             }
         }
     }

@@ -20,6 +20,8 @@ const SLOTS_AT_ONCE: usize = 8192;
 
 /// In a pass over scattered rows, each is prefetched this many rows ahead.
 const ROWS_AHEAD: usize = 12;
+/// Rows that are added in bulk are prefetched this many ahead.
+const NEW_ROWS_AHEAD: usize = 128;
 /// Working out a row's peaks takes so little time that it needs a longer lead.
 const PEAKS_AHEAD: usize = 24;
 
@@ -131,34 +133,54 @@ impl WeightTable {
     #[inline(always)]
     pub fn insert_all(&mut self, features: &[u32], rows: &[WeightRow]) -> bool {
         assert_eq!(features.len(), rows.len());
-        let first = self.slots.len();
+        let mut rows = rows.iter();
+        self.insert_with::<Portable>(features, |to| *to = *rows.next().expect("they are as many"))
+    }
+
+    /// The same, where `write` writes each row in turn, in its place.
+    #[inline(always)]
+    pub(crate) fn insert_with<S: Simd>(
+        &mut self,
+        features: &[u32],
+        mut write: impl FnMut(&mut WeightRow),
+    ) -> bool {
+        let (first, count) = (self.slots.len(), features.len());
         match &mut self.slots {
-            Slots::Sparse(_) if first - 1 + rows.len() > self.max_features => return false,
-            Slots::Sparse(slots) => {
-                slots.add_all(features);
-                // The later slots have not been scanned since the table was cleared.
-                for bounds in &mut self.peak_bounds {
-                    bounds.as_flattened_mut()[(first - 1) / LANES] = i16::MAX;
-                }
-                let new = cast_slice_mut(&mut self.rows)[first..].iter_mut().zip(rows);
-                let [ups, downs] =
-                    self.peaks.each_mut().map(|it| &mut it.as_flattened_mut()[first..]);
-                for ((to, row), (up, down)) in new.zip(ups.iter_mut().zip(downs.iter_mut())) {
-                    (*to, [*up, *down]) = (*row, row.peaks());
-                }
-                for peaks in [&mut ups[..rows.len()], &mut downs[..rows.len()]] {
-                    let largest = peaks.iter().fold(0, |largest, &peak| peak.max(largest));
-                    self.largest_new_weight = self.largest_new_weight.max(largest);
-                    let hinted = self.hinted_features;
-                    for (peak, &feature) in peaks.iter_mut().zip(features) {
-                        *peak *= i16::from(feature < hinted);
-                    }
-                }
-            }
+            Slots::Sparse(_) if first - 1 + count > self.max_features => return false,
+            Slots::Sparse(slots) => slots.add_all(features),
             Slots::Full(_) => {
-                for (feature, row) in features.iter().zip(rows) {
-                    *self.row_in_slot_mut(feature + 1) = *row;
+                for feature in features {
+                    write(self.row_in_slot_mut(feature + 1));
                 }
+                return true;
+            }
+        }
+        // The later slots have not been scanned since the table was cleared.
+        for bounds in &mut self.peak_bounds {
+            bounds.as_flattened_mut()[(first - 1) / LANES] = i16::MAX;
+        }
+        let rows: &mut [WeightRow] = &mut cast_slice_mut(&mut self.rows)[first..][..count];
+        for row in rows.iter_mut() {
+            prefetch(std::ptr::from_ref(row).wrapping_add(NEW_ROWS_AHEAD), 1);
+            write(row);
+        }
+        let [ups, downs] = &mut self.peaks;
+        let ups = &mut ups.as_flattened_mut()[first..][..count];
+        let downs = &mut downs.as_flattened_mut()[first..][..count];
+        let (eights, rest) = rows.as_chunks();
+        let peaks = ups.as_chunks_mut().0.iter_mut().zip(downs.as_chunks_mut().0);
+        for (rows, (ups, downs)) in eights.iter().zip(peaks) {
+            [*ups, *downs] = S::peaks_of_rows(rows);
+        }
+        for (place, row) in (count - rest.len()..).zip(rest) {
+            [ups[place], downs[place]] = row.peaks();
+        }
+        for peaks in [ups, downs] {
+            let largest = peaks.iter().fold(0, |largest, &peak| peak.max(largest));
+            self.largest_new_weight = self.largest_new_weight.max(largest);
+            let hinted = self.hinted_features;
+            for (peak, &feature) in peaks.iter_mut().zip(features) {
+                *peak *= i16::from(feature < hinted);
             }
         }
         true

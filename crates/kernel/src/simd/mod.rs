@@ -203,6 +203,13 @@ pub(crate) trait Simd: Vector + bytes::Bytes {
         }
     }
 
+    /// The [`WeightRow::peaks`] of each row: first all their largest weights, and then the others.
+    #[inline(always)]
+    fn peaks_of_rows(rows: &[WeightRow; 8]) -> [[i16; 8]; 2] {
+        let peaks = rows.each_ref().map(WeightRow::peaks);
+        [peaks.map(|it| it[0]), peaks.map(|it| it[1])]
+    }
+
     /// Returns the [`WeightRow::run_starts`], and writes the weight of each run to the start of
     /// `weights`. The rest of it may be overwritten.
     #[inline(always)]

@@ -70,6 +70,33 @@ pub(super) fn find_runs(row: &WeightRow, weights: &mut [i16; LANES]) -> u32 {
     starts
 }
 
+/// Implements [`super::Simd::peaks_of_rows`]. Each step joins two vectors, and halves each row's candidates.
+#[inline]
+#[target_feature(enable = "avx2,popcnt")]
+pub(super) fn peaks_of_rows(rows: &[WeightRow; 8]) -> [[i16; 8]; 2] {
+    macro_rules! extreme {
+        ($pick:ident, $pick_of_half:ident) => {{
+            let row = |number: usize| {
+                let [low, high]: [__m256i; 2] = must_cast(rows[number]);
+                $pick(low, high)
+            };
+            let two = |a, b| $pick(_mm256_unpacklo_epi16(a, b), _mm256_unpackhi_epi16(a, b));
+            let four = |a, b| $pick(_mm256_unpacklo_epi32(a, b), _mm256_unpackhi_epi32(a, b));
+            let first = four(two(row(0), row(1)), two(row(2), row(3)));
+            let last = four(two(row(4), row(5)), two(row(6), row(7)));
+            let all = $pick(_mm256_unpacklo_epi64(first, last), _mm256_unpackhi_epi64(first, last));
+            let all =
+                $pick_of_half(_mm256_castsi256_si128(all), _mm256_extracti128_si256::<1>(all));
+            $pick_of_half(all, _mm_setzero_si128())
+        }};
+    }
+    let least = extreme!(_mm256_min_epi16, _mm_min_epi16);
+    must_cast([
+        extreme!(_mm256_max_epi16, _mm_max_epi16),
+        _mm_subs_epi16(_mm_setzero_si128(), least),
+    ])
+}
+
 /// Implements [`super::Simd::list_lanes`].
 #[inline]
 #[target_feature(enable = "avx2,popcnt")]

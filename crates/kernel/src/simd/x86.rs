@@ -148,6 +148,7 @@ impl Simd for [Avx2; 4] {
         fn list_lanes(mask: u32, first: u16, list: &mut [u16; LANES]) {
             shuffles::list_lanes(mask, first, list)
         }
+        fn peaks_of_rows(rows: &[WeightRow; 8]) -> [[i16; 8]; 2] { shuffles::peaks_of_rows(rows) }
         fn fill_runs(starts: u32, weights: &[i16; LANES]) -> WeightRow {
             shuffles::fill_runs(starts, weights)
         }
@@ -344,6 +345,7 @@ impl Simd for [Avx512; 2] {
             *weights = must_cast(_mm512_maskz_compress_epi16(starts, row));
             starts
         }
+        fn peaks_of_rows(rows: &[WeightRow; 8]) -> [[i16; 8]; 2] { shuffles::peaks_of_rows(rows) }
         fn fill_runs(starts: u32, weights: &[i16; LANES]) -> WeightRow {
             // Each lane counts the starts up to its own, in the lower and in the upper half of the
             // mask.
@@ -362,9 +364,11 @@ impl Simd for [Avx512; 2] {
             nonzero
         }
         fn restore_zeros(nonzero: u64, kept: &[u8]) -> [u8; GROUP_BYTES] {
-            // The mask of the load keeps it within `kept`.
-            let within = _bzhi_u64(u64::MAX, kept.len().min(GROUP_BYTES) as u32);
-            let kept = _mm512_maskz_loadu_epi8(within, kept.as_ptr().cast());
+            // A masked load stays within `kept`, but is slower.
+            let kept = match kept.first_chunk::<GROUP_BYTES>() {
+                Some(&whole) => must_cast(whole),
+                None => _mm512_maskz_loadu_epi8(_bzhi_u64(u64::MAX, kept.len() as u32), kept.as_ptr().cast()),
+            };
             must_cast(_mm512_maskz_expand_epi8(nonzero, kept))
         }
     }

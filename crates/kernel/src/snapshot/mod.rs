@@ -21,7 +21,7 @@ use bytemuck::{cast_slice, cast_slice_mut};
 pub use self::streams::SnapshotCoding;
 use self::streams::{Decoder, Encoder, Streams};
 use crate::{
-    Kernel, LANES, WeightRow, WeightTable, prefetch,
+    Kernel, LANES, WeightTable, prefetch,
     simd::{GROUP_BYTES, Routine, Simd},
 };
 
@@ -33,8 +33,10 @@ const CHUNK_RUNS: usize = (CHUNK_ROWS + 2) * LANES;
 const UPPER_STEP_BYTES: usize = 3 * CHUNK_ROWS;
 
 const MASK_BYTES: usize = GROUP_BYTES / 8;
+/// A stream is prefetched this many bytes before it is read.
+const BYTES_AHEAD: usize = 1024;
 /// A row is prefetched this many rows before it is saved.
-const ROWS_AHEAD: usize = 16;
+const ROWS_AHEAD: usize = 64;
 
 /// An upper bound on the size of a snapshot of `rows` rows, of which only the first `classes` lanes
 /// are used.
@@ -204,23 +206,31 @@ impl Routine for Restore<'_> {
 
     #[inline(always)]
     fn run<S: Simd>(mut self) -> Option<usize> {
-        let (mut chunk, mut rows) = (Chunk::EMPTY, [WeightRow::default(); CHUNK_ROWS]);
+        let mut chunk = Chunk::EMPTY;
         let (mut decoder, mut last_feature, mut all_rows) = (Decoder::default(), 0_u32, 0);
         while !self.bytes.is_empty() {
             let mut streams = decoder.next_segment(&mut self.bytes)?;
             while !streams.steps.is_empty() {
-                let (count, mut runs) = (chunk.read::<S>(&mut streams)?, 0);
-                for (row, &starts) in rows.iter_mut().zip(&chunk.run_starts[..count]) {
-                    *row = S::fill_runs(starts, chunk.weights[runs..].first_chunk()?);
-                    runs += starts.count_ones() as usize;
-                }
+                let count = chunk.read::<S>(&mut streams)?;
                 let features = &mut chunk.steps[..count];
                 for step in features.iter_mut() {
                     last_feature = last_feature.wrapping_add(*step);
                     *step = last_feature;
                 }
                 let are_known = features.iter().fold(0, |most, &it| it.max(most)) < self.features;
-                (are_known && self.table.insert_all(features, &rows[..count])).then_some(())?;
+                let (mut row, mut runs) = (0, 0);
+                let fits = are_known
+                    && self.table.insert_with::<S>(
+                        features,
+                        #[inline(always)]
+                        |to| {
+                            let starts = chunk.run_starts[row % CHUNK_ROWS];
+                            let weights = chunk.weights[runs..].first_chunk().expect("it has room");
+                            *to = S::fill_runs(starts, weights);
+                            (row, runs) = (row + 1, runs + starts.count_ones() as usize);
+                        },
+                    );
+                fits.then_some(())?;
                 all_rows += count;
             }
         }
@@ -250,6 +260,8 @@ fn restore_zeros<S: Simd>(masks: &mut &[u8], kept: &mut &[u8], plain: &mut [u8])
         let later = rest.get(mask.count_ones() as usize..)?;
         (*group, rest) = (S::restore_zeros(mask, rest), later);
     }
+    // The next chunk's bytes are in no cache.
+    prefetch(rest.as_ptr().wrapping_add(BYTES_AHEAD), kept.len() - rest.len());
     *kept = rest;
     Some(())
 }
@@ -257,7 +269,7 @@ fn restore_zeros<S: Simd>(masks: &mut &[u8], kept: &mut &[u8], plain: &mut [u8])
 #[cfg(test)]
 mod tests {
     use super::{SnapshotCoding::*, *};
-    use crate::mix;
+    use crate::{WeightRow, mix};
 
     const FEATURES: u32 = 1 << 16;
 

@@ -216,7 +216,7 @@ impl Rotation {
         }
         let (mut laps, began) = (Vec::new(), self.runtime.now());
         for (leg, bytes) in legs {
-            let mut block = Buffer::zeroed(bytes as usize);
+            let mut block = Buffer::with_any_contents(bytes as usize);
             connection.receiver.receive_bytes(&mut block).await?;
             laps.push(Lap { leg, block: Some(Arc::new(block)) });
         }
