@@ -22,3 +22,15 @@ A node whose successor is on its own machine no longer gives its snapshots [Huff
 
 An earlier run of that job had trained on 194 of its 255 homes. That is one of the sizes that the planner tries, and more nodes must pay a price in time. It did not know that each home had already indexed two shares,
 and every bound moved. The planner now always compares its choice with leaving each home what it has.
+
+## Cheaper epochs on each node
+
+The samples are of 20 million listings on 13 local nodes of 1 GiB, in one run of each build on a busy machine. The tiles had 10,059 and 10,077 of them, so the runs compare well.
+
+| Change | Samples before, and after |
+|---|---|
+| **Each epoch's accumulator takes the last one's memory.** It had been 60 MB of new pages, and a tile's first read of a sum cost a second fault when it wrote | In Linux, in the whole job: 11,294 and 8,140 |
+| **A restored row is written in its place, and the peaks of eight rows are found together.** Its streams are prefetched, and a bucket's entries are shifted, so that no address depends on a read | 1,586 and 1,152 |
+| **A row is prefetched 64 rows before it is saved,** and not 16 | 861 and 746 |
+
+Restoring now has no step that takes over a third of its time. We did not build a plainer form for hops within a machine: it would have 23 bytes a row in place of 9, and those cost more than it saves.

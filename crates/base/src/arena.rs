@@ -19,19 +19,35 @@ const CACHE_LINE_BYTES: usize = 64;
 #[derive(Default)]
 pub struct Arena {
     unused: Mutex<BytesMut>,
+    bytes: usize,
+    /// Whether the unused bytes may be those of earlier arrays.
+    is_reused: bool,
 }
 
 impl Arena {
     /// Makes an arena with room for `arrays` arrays that have `bytes` bytes in total.
     pub fn new(bytes: usize, arrays: usize) -> Self {
-        Self { unused: Mutex::new(BytesMut::zeroed(bytes + arrays * CACHE_LINE_BYTES)) }
+        let bytes = bytes + arrays * CACHE_LINE_BYTES;
+        Self { unused: Mutex::new(BytesMut::zeroed(bytes)), bytes, is_reused: false }
+    }
+
+    /// Returns the arena with all its room, unless one of its arrays is still in use. Each array is then
+    /// cleared when it is cut, which costs far less than new pages do.
+    pub fn emptied(self) -> Option<Self> {
+        let mut all = self.unused.into_inner().unwrap();
+        all.clear();
+        (all.try_reclaim(self.bytes) && all.capacity() == self.bytes).then_some(())?;
+        // SAFETY: this is the whole allocation that `new` has made, all of which it initialised.
+        unsafe { all.set_len(self.bytes) };
+        Some(Self { unused: Mutex::new(all), bytes: self.bytes, is_reused: true })
     }
 
     /// Allocates an array of `len` zeros that starts on a cache line.
     pub fn zeroed<T: Pod>(&self, len: usize) -> ArenaArray<T> {
         let length = len * size_of::<T>();
-        let bytes = cut(&mut self.unused.lock().unwrap(), length)
-            .or_else(|| cut(&mut BytesMut::zeroed(length + CACHE_LINE_BYTES), length));
+        let mut bytes = cut(&mut self.unused.lock().unwrap(), length);
+        bytes.iter_mut().filter(|_| self.is_reused).for_each(|it| it.fill(0));
+        let bytes = bytes.or_else(|| cut(&mut BytesMut::zeroed(length + CACHE_LINE_BYTES), length));
         ArenaArray { bytes: bytes.expect("the new allocation has room"), element: PhantomData }
     }
 
@@ -92,5 +108,15 @@ mod tests {
         assert_eq!((starts[1] - starts[0], starts.map(|start| start % 64)), (128, [0; 3]));
         assert_eq!(arrays.map(|array| array.clone().iter().sum::<u32>()), [25, 50, 75]);
         assert!(Arena::default().zeroed::<u64>(0).is_empty());
+    }
+
+    #[test]
+    fn an_arena_is_emptied_only_once_its_arrays_are_gone_and_then_gives_zeros() {
+        let arena = Arena::new(100, 1);
+        let start = arena.copy_of(&[7_u32; 25]).as_ptr();
+        let arena = arena.emptied().unwrap();
+        let array = arena.zeroed::<u32>(25);
+        assert_eq!((array.as_ptr(), &array[..]), (start, &[0; 25][..]));
+        assert!(arena.emptied().is_none());
     }
 }

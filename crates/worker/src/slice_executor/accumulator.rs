@@ -12,10 +12,10 @@ use rotamax_algorithm::{
     Mass, Normalizers, PartialSum, Summing, add_packed_partial_sums, pack_partial_sums,
     unpack_normalizers,
 };
-use rotamax_base::{Arena, ArenaArray, Error, Failpoint, Result};
+use rotamax_base::{ArenaArray, Error, Failpoint, Result};
 use rotamax_wire::{BlockRun, Failure, FencingToken, Located, NormalizerShard};
 
-use super::{SliceExecutor, sections::Sections, slice::HeldSlice};
+use super::{SliceExecutor, arenas::ArenaLoan, sections::Sections, slice::HeldSlice};
 use crate::peer_client::staggered;
 
 /// The mass that some class blocks have found for one example block.
@@ -59,6 +59,8 @@ pub(crate) struct Accumulator {
     normalizers: Vec<Normalizers>,
     sums: Vec<Mutex<Sum>>,
     ledger: Mutex<Ledger>,
+    /// It is dropped after the arrays, so that the next epoch finds it empty.
+    _arenas: Arc<ArenaLoan>,
 }
 
 /// Which tiles' mass an accumulator has, in a form that is short enough to send to the leader.
@@ -134,20 +136,6 @@ impl Accumulator {
     }
 }
 
-/// The memory of an accumulator, which tiles read and write at random.
-struct Arenas {
-    normalizers: Arena,
-    partial_sums: Arena,
-}
-
-impl Arenas {
-    fn new(slice: &HeldSlice) -> Self {
-        let (blocks, rows) = (slice.rows(), slice.rows().iter().sum::<usize>());
-        let partial_sums = Arena::new(rows * size_of::<PartialSum>(), blocks.len());
-        Self { normalizers: Normalizers::arena_for(blocks.iter().copied()), partial_sums }
-    }
-}
-
 /// An example block's number, and its part of an accumulator.
 type Prepared = (u32, (Normalizers, Mutex<Sum>));
 
@@ -171,7 +159,7 @@ impl SliceExecutor {
             let run = |first: u32| (first..end.min(first + length), None);
             runs.extend((start..end).step_by(length as usize).map(run));
         }
-        let arenas = Arc::new(Arenas::new(&slice));
+        let arenas = Arc::new(slice.lend_arenas());
         let runs = runs
             .into_iter()
             .flat_map(|(blocks, shard)| slice.by_part(blocks).map(move |it| (it, shard)));
@@ -184,7 +172,14 @@ impl SliceExecutor {
         prepared.sort_by_key(|&(block, _)| held.place_of(block));
         assert!(prepared.iter().map(|it| it.0).eq(held.blocks()), "the shards cover the slice");
         let (normalizers, sums) = prepared.into_iter().map(|(_, parts)| parts).unzip();
-        Ok(Accumulator { epoch, slice, normalizers, sums, ledger: Mutex::default() })
+        Ok(Accumulator {
+            epoch,
+            slice,
+            normalizers,
+            sums,
+            ledger: Mutex::default(),
+            _arenas: arenas,
+        })
     }
 
     /// Makes the accumulator's entries for some consecutive example blocks. With no `shard`, they
@@ -192,7 +187,7 @@ impl SliceExecutor {
     async fn prepare_run(
         &self,
         slice: &Arc<HeldSlice>,
-        arenas: &Arc<Arenas>,
+        arenas: &Arc<ArenaLoan>,
         epoch: u32,
         blocks: Range<u32>,
         shard: Option<&NormalizerShard<Located>>,
@@ -204,7 +199,8 @@ impl SliceExecutor {
         let part = slice.open(blocks.start).await?;
         let (slice, arenas) = (slice.clone(), arenas.clone());
         let prepare = move |(place, block)| {
-            let (schedule, examples) = (slice.schedule(), part.examples(block));
+            let (schedule, examples, arenas) =
+                (slice.schedule(), part.examples(block), arenas.get());
             let values = match &stored {
                 Some(sections) => unpack_normalizers(sections.get(place)?, examples.rows())?,
                 None => schedule.initial_normalizers(examples),

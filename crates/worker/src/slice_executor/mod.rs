@@ -1,12 +1,13 @@
 //! The training that a node does as a slice replica.
 //!
 //! `Hold` loads a run of slices (`slice`), of which part may stay on disk (`pager`). In each epoch, `Rotate` loads the normalizers and makes an
-//! accumulator (`epoch`, `accumulator`). It then runs stages, and hands class blocks to other replicas
+//! accumulator (`epoch`, `accumulator`, `arenas`). It then runs stages, and hands class blocks to other replicas
 //! (`rotation`), within the memory of a `buffer`. `Combine` joins the parts of a split lap (`combine`), and
 //! `Merge` turns the mass into the next normalizers (`merge`), for which replicas read each other's
 //! mass (`pull`).
 
 mod accumulator;
+mod arenas;
 mod buffer;
 mod combine;
 mod epoch;

@@ -14,6 +14,7 @@ use rotamax_wire::{
 
 use super::{
     Held, SliceExecutor,
+    arenas::{ArenaLoan, ArenaPool},
     buffer::BlockBuffer,
     pager::{PagedBlock, Pager, Window},
 };
@@ -34,6 +35,7 @@ pub(crate) struct HeldSlice {
     pager: Option<Arc<Pager>>,
     /// How many rows each example block has.
     rows: Vec<usize>,
+    arenas: Arc<ArenaPool>,
     buffer: Arc<BlockBuffer>,
     /// Workspaces that no stage is using. There are never more than stages that ran at once.
     idle_runners: Mutex<Vec<LapRunner>>,
@@ -77,9 +79,9 @@ impl HeldSlice {
         self.blocks.place_of(example_block).expect("this node holds the example block") as usize
     }
 
-    /// How many rows each of its example blocks has.
-    pub fn rows(&self) -> &[usize] {
-        &self.rows
+    /// The memory for one accumulator.
+    pub(super) fn lend_arenas(&self) -> ArenaLoan {
+        self.arenas.lend()
     }
 
     pub fn is_paged(&self) -> bool {
@@ -277,6 +279,7 @@ impl SliceExecutor {
             schedule,
             blocks: hold.slice,
             keys,
+            arenas: ArenaPool::new(rows.clone()),
             buffer: Arc::default(),
             cached_blocks,
             pager,
