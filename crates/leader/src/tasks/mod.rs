@@ -462,10 +462,10 @@ impl Tasks {
         self.load(member).map_or(0, |load| load.abandoned_bytes)
     }
 
-    /// Whether a step of the current [`JobScope`]'s job is waiting for a user's file.
-    pub fn has_stalled_step(&self) -> bool {
-        let mut tokens = self.loads.values().flat_map(|load| load.stalled.keys());
-        tokens.any(|token| self.live[token].job == JobScope::current().job())
+    /// On how many nodes a step of the current [`JobScope`]'s job is waiting for a user's file.
+    pub fn nodes_with_stalled_steps(&self) -> usize {
+        let is_own = |token| self.live[token].job == JobScope::current().job();
+        self.loads.values().filter(|load| load.stalled.keys().any(is_own)).count()
     }
 
     /// The member's steps that are waiting for a user's file, each with the memory that it was given.

@@ -117,18 +117,9 @@ fn repeat_a_slow_nodes_step(seed: u64) {
     simulate(seed, regression_test).assert_clean();
 }
 
-const SEED_OF_A_LATE_REPEAT: u64 = 2;
-
 #[test]
 fn a_slow_nodes_steps_are_repeated_by_idle_ones() {
-    (0..=20).filter(|&it| it != SEED_OF_A_LATE_REPEAT).for_each(repeat_a_slow_nodes_step);
-}
-
-/// It is expected to fail: see docs/known-issues.md.
-#[test]
-#[should_panic(expected = "parsing took")]
-fn a_slow_nodes_step_is_always_repeated_soon() {
-    repeat_a_slow_nodes_step(SEED_OF_A_LATE_REPEAT);
+    (0..=20).for_each(repeat_a_slow_nodes_step);
 }
 
 #[test]

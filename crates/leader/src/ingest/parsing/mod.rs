@@ -233,7 +233,7 @@ impl Parsing {
         };
         self.plan.chunk_bytes > fitting_bytes
             && self.pieces.iter().enumerate().any(is_too_large)
-            && !cluster.tasks.has_stalled_step()
+            && cluster.tasks.nodes_with_stalled_steps() == 0
     }
 
     /// The choices by which the pieces are read.

@@ -124,9 +124,10 @@ impl LateSteps {
     }
 }
 
-/// While a file does not answer, reading it again might only hold up another thread.
+/// One node that waits for files may have a slow link or mount. If two do, the files are probably at fault, and
+/// reading them again would only hold up more threads.
 fn has_room(cluster: &Cluster) -> bool {
-    are_half_idle(cluster) && !cluster.tasks.has_stalled_step()
+    are_half_idle(cluster) && cluster.tasks.nodes_with_stalled_steps() <= 1
 }
 
 /// Whether half of the nodes have nothing to do, and ample disk, because no job reserves any for a second output.
