@@ -11,7 +11,7 @@ use rotamax_wire::{Measured, ShuffleSizes};
 pub struct IngestScale {
     /// A step calls up to this many nodes, even if it wants little from each.
     pub most_peers: usize,
-    /// A node's term lists are fetched during parsing whenever each other node would get more than this.
+    /// Term lists and runs are fetched while others are being made if each node has this much for each other.
     pub least_fetched_bytes: u64,
     /// Rows travel without their values if each node has this much of the data.
     pub least_coded_bytes: u64,
@@ -32,7 +32,7 @@ impl IngestScale {
     /// That of real nodes.
     pub const REAL: Self = Self {
         most_peers: 64,
-        least_fetched_bytes: 256 << 10,
+        least_fetched_bytes: 96 << 10,
         least_coded_bytes: 16 << 20,
         most_relayed_share: 0.9,
         least_preloaded_bytes: 32 << 20,

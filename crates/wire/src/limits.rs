@@ -9,8 +9,8 @@ use serde_json::Value;
 
 use crate::{
     AdminChange, Ask, ChargeUpload, CheckSize, ClientRequest, DrainNodes, ForgetNode, GetJobByKey,
-    GetWithdrawals, PlaceUpload, ReadRanges, Request, ScoreWork, Source, Submission, SubmitJob,
-    WriteBatch, WriteObject,
+    GetWithdrawals, PlaceUpload, ReadRanges, ReadSections, Request, ScoreWork, Source, Submission,
+    SubmitJob, WriteBatch, WriteObject,
 };
 
 /// The most bytes in one message, other than the objects that follow it. It can list the blocks of
@@ -47,6 +47,8 @@ const MAX_NONZEROS: u64 = 1 << 50;
 const REPLICAS: RangeInclusive<u8> = 2..=5;
 const MAX_REPLICAS_PER_SLICE: u32 = 4096;
 const MAX_LOCAL_PARTS: u32 = 1 << 20;
+/// The most bytes of sections that come with their indexes, and the most bytes of those indexes.
+pub const MAX_SECTION_BYTES: u64 = 128 << 10;
 /// The most objects that one read or one query may name.
 const MAX_OBJECTS_PER_REQUEST: usize = 1 << 19;
 
@@ -58,6 +60,11 @@ impl Request {
             Self::ReadRanges(ReadRanges { ranges }) => {
                 within("the number of ranges", ranges.len(), 0..=MAX_OBJECTS_PER_REQUEST)?;
                 ranges.iter().try_for_each(|(_, range)| check_byte_range(range.start, range.end))
+            }
+            Self::ReadSections(ReadSections { objects, sections, most_bytes }) => {
+                within("the first section", sections.start, 0..=sections.end)?;
+                let index_bytes = 8 * (sections.len() as u64 + 1) * objects.len() as u64;
+                within("the size of a read", index_bytes.max(*most_bytes), 0..=MAX_SECTION_BYTES)
             }
             Self::WriteObject(WriteObject { object, .. }) => check_size(object.bytes),
             Self::WriteBatch(WriteBatch { objects, .. }) => {

@@ -32,6 +32,7 @@ request_enum! {
         Ping -> (),
         Summon -> (),
         NoteWithdrawals -> Vec<Withdrawal>,
+        ReadSections -> u64,
     }
 }
 
@@ -99,6 +100,18 @@ pub struct AskReply {
 pub struct ReadRanges {
     /// The objects, each with the range of its bytes that is wanted.
     pub ranges: Vec<(Digest, Range<u64>)>,
+}
+
+/// Reads the same sections of some of ingest's objects. The node replies with a length, and sends that many
+/// bytes: the sections end to end if they take at most `most_bytes`, and then their part of each object's index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadSections {
+    /// The objects, which are laid out as [`rotamax_ingest::sections`] describes.
+    pub objects: Vec<Digest>,
+    /// The sections' numbers.
+    pub sections: Range<u32>,
+    /// Neither this nor the indexes may pass [`MAX_SECTION_BYTES`](crate::limits::MAX_SECTION_BYTES).
+    pub most_bytes: u64,
 }
 
 /// Stores a copy on a node's disk. The caller sends the bytes after the go-ahead, and the node

@@ -402,6 +402,10 @@ impl Node {
                 let read = store.serve_read(Responder::new(connection, &it), it.ranges, traffic);
                 unless_wanted(place.as_ref(), Box::pin(watchdog.guard(read))).await
             }
+            Request::ReadSections(it) => {
+                let read = store.serve_sections(Responder::new(connection, &it), it);
+                Box::pin(watchdog.guard(read)).await
+            }
             Request::WriteObject(it) => {
                 let mut connection = Responder::new(connection, &it);
                 let WriteObject { object, durability, mut pin, sender } = it;
@@ -498,6 +502,7 @@ fn is_for_nodes_only(request: &Request) -> bool {
         | Request::HandOff(_)
         | Request::Ping(_)
         | Request::Summon(_)
+        | Request::ReadSections(_)
         | Request::WriteBatch(_)
         | Request::SaveRecords(_)
         | Request::ScanRecords(_)

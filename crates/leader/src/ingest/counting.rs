@@ -196,10 +196,8 @@ impl Counting {
     fn cut(&mut self, cluster: &Cluster, parsing: &Parsing) -> ShardCut {
         let (lists, buckets) = (ListSize::of(parsing), parsing.buckets());
         if self.shards.is_empty() {
-            // No shard may reach into two homes' bands.
-            let count = shard_count(cluster, buckets, lists);
-            let count = count.next_multiple_of(self.fetching.homes().len().max(1));
-            self.has_shards(count.min(buckets as usize));
+            let count = shard_count(cluster, buckets, lists, self.fetching.homes().len());
+            self.has_shards(count);
         }
         ShardCut { lists, buckets, shards: self.shards.len() }
     }
@@ -230,18 +228,24 @@ impl Counting {
         cut: ShardCut,
         idle: &mut Vec<usize>,
     ) {
-        let homes = Vec::from_iter(self.fetching.homes().cloned());
+        let homes: Vec<NodeName> = self.fetching.homes().cloned().collect();
         let home_of = |shard: usize| &homes[shard * homes.len() / cut.shards];
+        let (members, tasks) = (&cx.cluster.members, self.shards.iter().flat_map(Slot::task));
+        let counting = tasks.filter_map(|task| members.node_of(cx.cluster.tasks.running_in(task)?));
+        let mut counting: BTreeSet<NodeName> = counting.cloned().collect();
         idle.retain(|&shard| {
-            let bytes = cut.size_of(shard).usual_memory_bytes();
-            let picked = cx.steps.try_node(cx.cluster, home_of(shard), bytes);
+            let (home, bytes) = (home_of(shard), cut.size_of(shard).usual_memory_bytes());
+            // Its first shard does not wait for merges of summaries, or go where its lists are not.
+            let before = cx.steps.make_way(true);
+            cx.steps.make_way(before || !counting.contains(home));
+            let picked = cx.steps.try_node(cx.cluster, home, bytes);
+            cx.steps.make_way(before);
+            counting.extend(picked.is_some().then(|| home.clone()));
             picked.map(|on| self.start_shard(cx, parsing, cut, (shard, on))).is_none()
         });
         if 2 * self.shards.iter().flat_map(Slot::output).count() < cut.shards {
-            let (members, tasks) = (&cx.cluster.members, self.shards.iter().flat_map(Slot::task));
-            let busy = tasks.filter_map(|task| members.node_of(cx.cluster.tasks.running_in(task)?));
-            let busy = BTreeSet::from_iter(busy.filter(|it| !is_spared(cx.cluster, &members[*it])));
-            idle.retain(|&shard| !busy.contains(home_of(shard)));
+            counting.retain(|it| !is_spared(cx.cluster, &cx.cluster.members[it]));
+            idle.retain(|&shard| !counting.contains(home_of(shard)));
         }
     }
 
@@ -389,8 +393,8 @@ impl ListSize {
 }
 
 /// There is one shard for each thread that may count, or more if those would not fit in the memory
-/// that the nodes have free, or their results on a disk.
-fn shard_count(cluster: &Cluster, buckets: u32, lists: ListSize) -> usize {
+/// that the nodes have free, or their results on a disk. No shard reaches into the bands of two of the `homes`.
+fn shard_count(cluster: &Cluster, buckets: u32, lists: ListSize, homes: usize) -> usize {
     let members =
         || cluster.members.up().filter(|it| !cluster.members.is_full_time_leader(it.name()));
     let threads: u64 = members().map(|member| u64::from(member.spec.threads)).sum();
@@ -406,5 +410,7 @@ fn shard_count(cluster: &Cluster, buckets: u32, lists: ListSize) -> usize {
     let for_speed = threads.min(lists.entries / LEAST_SHARD_ENTRIES).clamp(FEWEST_SHARDS, most);
     // Each node gets equally many.
     let to_fit = if to_fit > most { to_fit.next_multiple_of(nodes) } else { to_fit };
-    for_speed.max(to_fit).min(buckets.into()) as usize
+    let homes = homes.max(1) as u64;
+    (for_speed / homes * homes).max(to_fit).next_multiple_of(homes).max(homes).min(buckets.into())
+        as usize
 }

@@ -15,9 +15,12 @@ use super::{
 };
 use crate::{cluster::Cluster, tasks::TaskHandle};
 
-/// There are at most this many waves in a heartbeat, and at most one in the second time for each piece.
+/// There are at most this many waves in a heartbeat, and at most one in the second time for each piece and in the third for each node.
 const WAVES_OF_A_HEARTBEAT: u32 = 4;
 const PAUSE_FOR_A_PIECE: Duration = Duration::from_micros(20);
+const PAUSE_FOR_A_NODE: Duration = Duration::from_millis(1);
+/// A connection is worth [`least_fetched_bytes`](rotamax_planner::IngestScale), and this many calls as much.
+const CALLS_WORTH_A_CONNECTION: u64 = 6;
 /// The memory of a step, beside what it keeps.
 const STEP_MEMORY_BYTES: u64 = 1 << 20;
 
@@ -75,6 +78,7 @@ impl Prefetching {
         }
         if cluster.now >= self.next_look {
             let pause = cluster.timeouts.heartbeat() / WAVES_OF_A_HEARTBEAT;
+            let pause = pause.max(PAUSE_FOR_A_NODE * self.homes.len() as u32);
             self.next_look = cluster.now + pause.max(PAUSE_FOR_A_PIECE * makers.pieces() as u32);
             self.add_wave(cluster, makers);
         }
@@ -98,6 +102,13 @@ impl Prefetching {
         }
     }
 
+    /// What all the sources will take, going by those that have been made. Call it before the first wave.
+    fn expected_bytes(&self) -> u64 {
+        let seen = self.are_seen.iter().filter(|&&it| it).count().max(1);
+        let bytes: u64 = self.pending.values().flatten().map(|it| it.bytes).sum();
+        bytes / seen as u64 * self.are_seen.len() as u64
+    }
+
     /// Makes a wave of the pending sources of each node that has enough for a call from every other. So the sources
     /// of a slow node keep leaving after all others have ended.
     fn add_wave(&mut self, cluster: &Cluster, makers: &impl Makers) {
@@ -115,7 +126,11 @@ impl Prefetching {
             }
             *is_seen = true;
         }
-        let least_bytes = nodes as u64 * cluster.scale.least_fetched_bytes;
+        let node_bytes = nodes as u64 * cluster.scale.least_fetched_bytes;
+        if self.waves.is_empty() && self.expected_bytes() <= node_bytes * nodes as u64 {
+            return;
+        }
+        let least_bytes = node_bytes / CALLS_WORTH_A_CONNECTION;
         let ready = self.pending.extract_if(.., |_, all| Object::total_bytes(&*all) > least_bytes);
         let sources = ready.filter(|(node, _)| !cluster.slow_peers.contains(node)).filter_map(
             |(node, sources)| {

@@ -275,6 +275,10 @@ impl Shuffle {
         }
         if let Some(prefetching) = &mut self.prefetching {
             prefetching.advance(cx.cluster, &RunMakers(&self.scatters, &self.assembly));
+            // A node that has fetched most of its sections gains nothing by a grid.
+            if prefetching.homes().len() > 0 {
+                self.runs.close();
+            }
         }
         if standing == Standing::Waiting && !has_readers && !self.runs.has_grid() {
             return Ok(false);

@@ -94,6 +94,8 @@ struct LiveTask {
     session: SessionId,
     memory_bytes: u64,
     is_ingest: bool,
+    /// Whether it counts among its node's steps. One that only fetches ahead does not.
+    has_place: bool,
     /// Whether the task keeps an accumulator, whose mass is thrown away when the token is retired.
     is_accumulator: bool,
     /// What a [`Rotate`] task has reported, and its job has not yet taken.
@@ -170,10 +172,12 @@ impl Tasks {
         self.release_retired(members, actions);
         // Models that are held take memory as a slice does, and no thread.
         let is_ingest = matches!(&task, Task::Ingest(it) if !matches!(*it.step, rotamax_wire::IngestStep::HoldModels(_)));
+        let has_place = is_ingest
+            && !matches!(&task, Task::Ingest(it) if matches!(*it.step, rotamax_wire::IngestStep::Prefetch(_)));
         let load = self.loads.entry(session).or_default();
         actions.extend(load.postponed.drain(..).map(|(token, _)| release(session, token)));
         load.memory_bytes += memory_bytes;
-        load.ingest_steps += u32::from(is_ingest);
+        load.ingest_steps += u32::from(has_place);
         load.ingest_bytes += u64::from(is_ingest) * memory_bytes;
         job.filter(|_| is_ingest).into_iter().for_each(|job| self.step_turns.note_start(job));
 
@@ -188,6 +192,7 @@ impl Tasks {
             session,
             memory_bytes,
             is_ingest,
+            has_place,
             is_accumulator: matches!(task, Task::Rotate(_)),
             news: Vec::new(),
             is_idle: false,
@@ -367,7 +372,7 @@ impl Tasks {
             // If the session has ended, the node has released everything by itself.
             let Some(load) = self.loads.get_mut(&task.session) else { continue };
             load.memory_bytes -= task.memory_bytes;
-            load.ingest_steps -= u32::from(task.is_ingest);
+            load.ingest_steps -= u32::from(task.has_place);
             load.reading_files.remove(&token);
             load.stalled.remove(&token);
             load.ingest_bytes -= u64::from(task.is_ingest) * task.memory_bytes;

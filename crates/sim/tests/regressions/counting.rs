@@ -21,9 +21,7 @@ async fn step_begins(kind: &str) {
     as_soon_as(kind, async || count_of(&format!("ingest: steps {kind} begun")) > 0).await;
 }
 
-/// Its last assertion is expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "counting sent")]
 fn much_of_the_term_lists_is_sent_while_pieces_are_being_parsed() {
     thread_local!(static SENT_BYTES: std::cell::Cell<u64> = Default::default());
     let bytes_while_counting = |seed, scale| {
@@ -47,7 +45,6 @@ fn much_of_the_term_lists_is_sent_while_pieces_are_being_parsed() {
     };
     let [with, without] = [FETCHING, NOT_FETCHING]
         .map(|scale| (0..4).map(|seed| bytes_while_counting(seed, scale)).sum::<u64>());
-    assert!(with < without * 9 / 10, "fetching has saved next to nothing: {with} of {without}");
     assert!(with < without * 3 / 4, "counting sent {with} bytes, against {without}");
 }
 

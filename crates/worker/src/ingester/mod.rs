@@ -51,7 +51,7 @@ use self::{
     seen_files::{ReadingId, SeenFiles},
     shared_value::SharedValue,
     source_threads::{SourceThreads, StallReports},
-    sources::{Indexes, SPARE_READS, SourceReader},
+    sources::{Indexes, ReadTurns, SourceReader},
     time_spent::{Activity, TimeSpent},
 };
 use crate::{
@@ -79,8 +79,8 @@ pub(crate) struct Ingester {
     /// Its key is the hash of its numbering, and whether it codes rows.
     scatterer: SharedValue<(Digest, bool), Scatterer>,
     term_table: SharedValue<Digest, Permitted<TermTable>>,
-    /// Limits the reads of sections that are under way, over all the steps.
-    read_turns: tokio::sync::Semaphore,
+    /// All the steps share these.
+    read_turns: ReadTurns,
     source_threads: SourceThreads,
     threads: u32,
     /// See [`StepContext::compute_in_turn`].
@@ -102,7 +102,7 @@ impl Ingester {
             seen_files: Arc::new(SeenFiles::new(shared.spec.memory_bytes)),
             scatterer: SharedValue::default(),
             term_table: SharedValue::default(),
-            read_turns: tokio::sync::Semaphore::new(shared.spec.threads as usize + SPARE_READS),
+            read_turns: ReadTurns::for_threads(shared.spec.threads),
             source_threads: SourceThreads::new(shared),
             threads: shared.spec.threads,
             cores: Cores::new(shared.runtime.clone(), shared.spec.threads),
@@ -317,16 +317,21 @@ impl StepContext<'_> {
     /// Like [`gather`](Self::gather), with other `turns` than those that the node's steps share.
     async fn gather_in(
         &self,
-        turns: &tokio::sync::Semaphore,
+        turns: &ReadTurns,
         (sources, sections): (&Sources, Range<u32>),
         other_bytes: impl FnOnce(&Indexes) -> u64,
     ) -> Result<Arc<Gathered>, Failure> {
         let reader = SourceReader::new(self.ingester, self.token, sources, &self.stalls.reports);
         let reader = reader.having(self.take_prefetched(sources, sections.clone()).await);
-        let indexes = self.doing(Activity::Gathering, 0, reader.indexes(sections)).await?;
+        // The sections' size is not known yet, so those that come early may take only a part of the permit.
+        let room_bytes = self.permit.bytes().saturating_sub(self.permit.get(Need::Shared)) / 2;
+        let indexes = reader.indexes(sections, &turns.small, room_bytes);
+        let indexes = self.doing(Activity::Gathering, 0, indexes).await?;
         self.reserve(indexes.memory_bytes() + other_bytes(&indexes))?;
         let bytes = indexes.section_bytes().sum();
-        self.doing(Activity::Gathering, bytes, reader.gather(indexes, turns)).await.map(Arc::new)
+        self.doing(Activity::Gathering, bytes, reader.gather(indexes, &turns.large))
+            .await
+            .map(Arc::new)
     }
 
     /// Copies what the node has prefetched of these sections, so that it can be evicted while the step runs.

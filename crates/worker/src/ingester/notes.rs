@@ -12,7 +12,7 @@ use rotamax_wire::{
     SourcesAt, StepName, StepOutput,
 };
 
-use super::prefetched::Prefetched;
+use super::prefetched::{JOINED_BYTES, Prefetched};
 use crate::{
     memory::{Evictable, Permitted},
     reports::Reports,
@@ -126,6 +126,19 @@ impl IngestNotes {
     pub(super) fn keep_prefetched(&self, part: Arc<Evictable<Prefetched>>) {
         let job = current_job();
         as_metadata(|| self.jobs().entry(job).or_default().prefetched.push(part));
+    }
+
+    /// Removes and returns the current job's small parts that have these sections, if they are enough to be joined.
+    pub(super) fn take_parts_to_join(&self, sections: &Range<u32>) -> Option<PrefetchedParts> {
+        let mut jobs = self.jobs();
+        let parts = &mut jobs.get_mut(&current_job())?.prefetched;
+        let small =
+            |it: &Arc<Evictable<Prefetched>>| it.get().filter(|it| it.is_to_be_joined(sections));
+        let taken = Vec::from_iter(parts.iter().filter_map(small));
+        (taken.iter().map(|it| it.bytes()).sum::<usize>() >= JOINED_BYTES).then(|| {
+            parts.retain(|it| small(it).is_none());
+            taken
+        })
     }
 
     /// Returns the parts that have some of these `sections` of the current job's `sources`, if there are any, and

@@ -8,12 +8,16 @@ use std::{
 
 use rotamax_base::{Buffer, Digest};
 
-/// The same sections of some sources, which one node has sent.
+/// Small parts are joined once they take this much. Thousands of them would leave holes in the heap, which count
+/// against the node's memory and are too small for anything else.
+pub(super) const JOINED_BYTES: usize = 512 << 10;
+
+/// The same sections of some sources.
 pub(super) struct Prefetched {
     sections: Range<u32>,
     /// How many of those no step has been given yet.
     unread: AtomicU32,
-    /// The sources' sections, end to end.
+    /// It begins with the sources' sections, end to end.
     bytes: Buffer,
     sources: Vec<Digest>,
     /// For one source after another, where each section starts in `bytes`. Then where the last one ends.
@@ -44,6 +48,32 @@ impl Prefetched {
         let (unread, sources) =
             (AtomicU32::new(sections.len() as u32), sources.iter().map(|it| it.0).collect());
         Self { sections, unread, bytes, sources, offsets }
+    }
+
+    /// Joins parts that have the same sections, and none of whose sections has been given to a step.
+    pub fn joined(parts: &[&Self]) -> Self {
+        let own_bytes = |part: &Self| part.offsets[part.offsets.len() - 1] as usize;
+        let mut bytes = Buffer::with_any_contents(parts.iter().map(|it| own_bytes(it)).sum());
+        let (sections, mut rest, mut sources) = (&parts[0].sections, &mut bytes[..], Vec::new());
+        for part in parts {
+            let place = rest.split_off_mut(..own_bytes(part)).expect("the parts were measured");
+            place.copy_from_slice(&part.bytes[..place.len()]);
+            let offsets = (0..).map(|place| part.offsets_of(place, sections.clone()));
+            sources.extend(part.sources.iter().copied().zip(offsets));
+        }
+        Self::new(sections.clone(), bytes, &sources)
+    }
+
+    /// Whether it is small, and can be [joined](Self::joined) with others that have these sections.
+    pub fn is_to_be_joined(&self, sections: &Range<u32>) -> bool {
+        self.bytes.len() < JOINED_BYTES / 2
+            && self.sections == *sections
+            && self.unread.load(Relaxed) as usize == sections.len()
+    }
+
+    /// The memory that it takes.
+    pub fn held_bytes(&self) -> u64 {
+        (self.bytes.len() + size_of_val(&self.offsets[..]) + size_of_val(&self.sources[..])) as u64
     }
 
     /// The memory that the result of [`new`](Self::new) takes for these sources.
@@ -157,6 +187,16 @@ mod tests {
         assert_eq!(&bytes[..], [21, 22, 22, 23, 23, 23, 11, 12, 12, 13, 13, 13]);
         assert_eq!(offsets, [(5, vec![0, 1, 3, 6]), (8, vec![6, 7, 9, 12])].into());
         assert!(take(11).is_none());
+    }
+
+    #[test]
+    fn joined_parts_give_what_each_would() {
+        let (parts, sources) = ([part(&[2, 1], 1..4), part(&[3], 1..4)], [3, 1, 2].map(digest));
+        let take = |parts| take(parts, &(0..).zip(sources).collect(), 2..4, 99).unwrap();
+        let joined = Prefetched::joined(&parts.each_ref());
+        let [apart, joined] = [parts.iter().collect(), vec![&joined]].map(take);
+        assert_eq!((&apart.bytes[..], &apart.offsets), (&joined.bytes[..], &joined.offsets));
+        assert_eq!(joined.bytes.len(), 15);
     }
 
     #[test]

@@ -11,7 +11,10 @@ use rotamax_wire::{
     Failure, Located, Object, OrderClasses, OrderPart, ProfileClasses, Regroup, Scatter,
 };
 
-use super::{StepContext, sources::Indexes};
+use super::{
+    StepContext,
+    sources::{Indexes, ReadTurns},
+};
 
 /// Returns the data's statistics, and about how much memory they take.
 pub(super) async fn read_stats(
@@ -66,7 +69,7 @@ pub(super) async fn profile(
     let working_bytes = stats_bytes + sampler.profile_memory_bytes();
     let sections = first + ranges.start..first + ranges.end;
     // Indexing waits for the order of the classes, so these small reads do not queue behind those of blocks.
-    let turns = tokio::sync::Semaphore::new(cx.ingester.peers.calls_at_once());
+    let turns = ReadTurns::of_one_step(cx.ingester.peers.calls_at_once());
     let gathered = cx.gather_in(&turns, (&step.runs, sections), |_| working_bytes).await?;
     let make = move || -> Result<_> {
         let mut profiles = Vec::new();

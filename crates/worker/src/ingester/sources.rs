@@ -4,18 +4,23 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Mutex,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use futures::{StreamExt, stream};
 use rotamax_base::{Buffer, Error, ErrorKind};
-use rotamax_ingest::sections::{index_range, read_offsets};
-use rotamax_wire::{Failure, FencingToken, Report, Sources, SourcesAt};
+use rotamax_wire::{Failure, FencingToken, Report, Sources, SourcesAt, limits::MAX_SECTION_BYTES};
 use tokio::sync::Semaphore;
 
 use super::{Ingester, gathered::Gathered, prefetched::Taken};
-use crate::{peer_client::staggered, reports::Reports, store::Ranges};
+use crate::{
+    peer_client::{FoundSections, staggered},
+    reports::Reports,
+};
 
 /// A step that waits for its sources fails once it has read none for this many failure timeouts.
 const MOST_TIMEOUTS_OF_WAITING: u32 = 5;
@@ -27,7 +32,32 @@ const SLOWNESS: f64 = 8.0;
 
 /// A node has at most this many more reads of sections under way than it has threads. With many more,
 /// packets are dropped on the way to it, and some reads then stall for seconds.
-pub(super) const SPARE_READS: usize = 4;
+const SPARE_READS: usize = 4;
+/// It has this many times as many reads of indexes, which bring only small sections.
+const SMALL_READS_FOR_A_LARGE_ONE: usize = 4;
+
+/// Limits the reads of sections that are under way.
+pub(super) struct ReadTurns {
+    /// For indexes, and the small sections that come with them.
+    pub small: Semaphore,
+    pub large: Semaphore,
+}
+
+impl ReadTurns {
+    /// For the steps of a node that has this many threads.
+    pub fn for_threads(threads: u32) -> Self {
+        let large = threads as usize + SPARE_READS;
+        Self {
+            small: Semaphore::new(SMALL_READS_FOR_A_LARGE_ONE * large),
+            large: Semaphore::new(large),
+        }
+    }
+
+    /// For one step that has this many reads of either kind under way.
+    pub fn of_one_step(reads: usize) -> Self {
+        Self { small: Semaphore::new(reads), large: Semaphore::new(reads) }
+    }
+}
 
 /// Where some consecutive sections lie in each source. A step learns from it how much memory they
 /// take, before it reads them.
@@ -38,6 +68,8 @@ pub(super) struct Indexes {
     sections: usize,
     /// How many sources those stand for, if they have been regrouped.
     regrouped_sources: usize,
+    /// The small sections that have come with the indexes, in the form that [`Gathered::new`] takes.
+    read: Vec<(Buffer, Vec<u32>)>,
 }
 
 impl Indexes {
@@ -49,7 +81,7 @@ impl Indexes {
 
     /// Returns the memory that all the sections take, together with these indexes.
     pub fn memory_bytes(&self) -> u64 {
-        let tables = (self.offsets.len() + self.regrouped_sources) * (24 * self.sections + 128);
+        let tables = (self.offsets.len() + self.regrouped_sources) * (32 * self.sections + 128);
         self.section_bytes().sum::<u64>() + tables as u64
     }
 }
@@ -63,7 +95,7 @@ pub(super) struct SourceReader<'a> {
     reports: &'a Reports,
     /// The sections that the step has no need to read.
     taken: Option<Taken>,
-    /// The time and the bytes of the reads from other nodes that have ended in this pass.
+    /// The time and the size of the reads from other nodes that have ended in this pass.
     ended: Mutex<(Duration, u64)>,
 }
 
@@ -83,44 +115,62 @@ impl<'a> SourceReader<'a> {
         Self { taken, ..self }
     }
 
-    /// Finds where these sections lie in every source.
-    pub async fn indexes(&self, sections: Range<u32>) -> Result<Indexes, Failure> {
+    /// Finds where these sections lie in every source, each node's in one of the `turns`. Small ones are read at
+    /// once, for as long as all that it holds takes at most `room_bytes`.
+    pub async fn indexes(
+        &self,
+        sections: Range<u32>,
+        turns: &Semaphore,
+        room_bytes: u64,
+    ) -> Result<Indexes, Failure> {
         let first = self.sources.band_start.unwrap_or(0);
-        let range = index_range(sections.start - first..sections.end - first);
-        let index_bytes = (range.end - range.start) as usize;
-        let read = |at: SourcesAt| {
-            let ranges = at.objects.iter().map(|&(_, digest)| (digest, range.clone())).collect();
-            async move {
-                let indexes = self.read(&at, ranges).await?;
-                let indexes = at.objects.iter().zip(indexes.chunks(index_bytes));
-                let offsets = indexes.map(|(&(position, _), it)| Ok((position, read_offsets(it)?)));
-                offsets.collect::<Result<Vec<_>, Failure>>()
-            }
+        let own = &(sections.start - first..sections.end - first);
+        let taken_bytes = self.taken.as_ref().map_or(0, |it| it.bytes.len() as u64);
+        let room = &AtomicU64::new(room_bytes.saturating_sub(taken_bytes));
+        let find = |at: SourcesAt| async move {
+            let (positions, objects): (Vec<_>, Vec<_>) = at.objects.iter().copied().unzip();
+            let most_bytes = room.load(Relaxed).min(MAX_SECTION_BYTES);
+            room.fetch_sub(most_bytes, Relaxed);
+            let find =
+                self.ingester.peers.find_sections(&at.peer, objects, own.clone(), most_bytes);
+            let found = self.watch(&at, positions.len() as u64, find).await;
+            let kept = found.as_ref().ok().and_then(|it| it.bytes.as_deref()).unwrap_or_default();
+            room.fetch_add(most_bytes.saturating_sub(kept.len() as u64), Relaxed);
+            Ok((found?, positions))
         };
-        let offsets = self
-            .read_from_every_node(&Semaphore::new(self.ingester.peers.calls_at_once()), read)
-            .await?;
-        let taken = self.taken.iter().flat_map(|it| it.offsets.clone());
-        Ok(Indexes {
-            offsets: offsets.into_iter().flatten().chain(taken).collect(),
+        let mut indexes = Indexes {
+            offsets: self.taken.iter().flat_map(|it| it.offsets.clone()).collect(),
             sections: sections.len(),
             regrouped_sources: self.sources.band_start.map_or(0, |_| self.sources.positions.len()),
-        })
+            read: Vec::new(),
+        };
+        let found = self.read_from_every_node(turns, &BTreeSet::new(), find).await?;
+        for (FoundSections { offsets, bytes }, positions) in found {
+            indexes.offsets.extend(positions.iter().copied().zip(offsets));
+            indexes.read.extend(bytes.map(|bytes| (bytes, positions)));
+        }
+        Ok(indexes)
     }
 
-    /// Reads the sections themselves, each node's in one of the `turns`.
+    /// Reads the sections that are left, each node's in one of the `turns`.
     pub async fn gather(self, indexes: Indexes, turns: &Semaphore) -> Result<Gathered, Failure> {
         let read = |at: SourcesAt| {
             let range = |&(position, digest): &(u32, _)| {
                 let offsets = &indexes.offsets[&position];
                 (digest, offsets[0]..offsets[indexes.sections])
             };
-            let ranges = at.objects.iter().map(range).collect();
+            let ranges = Vec::from_iter(at.objects.iter().map(range));
+            let bytes = ranges.iter().map(|it| it.1.end - it.1.start).sum();
             let positions = Vec::from_iter(at.objects.iter().map(|it| it.0));
             let reader = &self;
-            async move { Ok((reader.read(&at, ranges).await?, positions)) }
+            async move {
+                let read = reader.ingester.peers.read_ranges(&at.peer, ranges);
+                Ok((reader.watch(&at, bytes, read).await?, positions))
+            }
         };
-        let mut buffers = self.read_from_every_node(turns, read).await?;
+        let at_hand = indexes.read.iter().flat_map(|it| &it.1).copied().collect();
+        let mut buffers = self.read_from_every_node(turns, &at_hand, read).await?;
+        buffers.extend(indexes.read);
         buffers.extend(self.taken.map(|it| (it.bytes, it.offsets.into_keys().collect())));
         let gathered = Gathered::new(buffers, &indexes.offsets, indexes.sections);
         Ok(match self.sources.band_start {
@@ -129,20 +179,25 @@ impl<'a> SourceReader<'a> {
         })
     }
 
-    /// Reads from one node's sources. It tells the leader if that is slow, and gives up if they move.
-    async fn read(&self, at: &SourcesAt, ranges: Ranges) -> Result<Buffer, Failure> {
+    /// Awaits a `read` from one node's sources, whose `size` is in a unit that the whole pass shares. It tells the
+    /// leader if that is slow, and gives up if they move.
+    async fn watch<T>(
+        &self,
+        at: &SourcesAt,
+        size: u64,
+        read: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
         let Ingester { timeouts, runtime, peers, notes, .. } = self.ingester;
         if peers.is_this_node(&at.peer) {
-            return peers.read_ranges(&at.peer, ranges).await;
+            return read.await;
         }
-        let (began, bytes) =
-            (runtime.now(), ranges.iter().map(|it| it.1.end - it.1.start).sum::<u64>());
+        let began = runtime.now();
         let is_slow = || {
-            let (time, (others_time, others_bytes)) =
+            let (time, (others_time, others_size)) =
                 (runtime.now() - began, *self.ended.lock().unwrap());
             time >= HEARTBEATS_OF_A_SLOW_READ * timeouts.heartbeat()
-                && time.as_secs_f64() * others_bytes as f64
-                    > SLOWNESS * others_time.as_secs_f64() * bytes as f64
+                && time.as_secs_f64() * others_size as f64
+                    > SLOWNESS * others_time.as_secs_f64() * size as f64
         };
         let watch = async {
             let mut has_reported = false;
@@ -156,21 +211,22 @@ impl<'a> SourceReader<'a> {
         };
         let read = tokio::select! {
             biased;
-            read = peers.read_ranges(&at.peer, ranges) => read?,
+            read = read => read?,
             () = watch => return Err(Error::unavailable("the sources have moved").into()),
         };
         let mut ended = self.ended.lock().unwrap();
-        *ended = (ended.0 + (runtime.now() - began), ended.1 + bytes);
+        *ended = (ended.0 + (runtime.now() - began), ended.1 + size);
         Ok(read)
     }
 
-    /// Calls `read` for each node's sources, each in one of the `turns`, and returns the results in any
-    /// order. If the step may wait, sources that are out of reach are asked for again each
+    /// Calls `read` for each node's sources that are not `at_hand`, each in one of the `turns`, and returns the
+    /// results in any order. If the step may wait, sources that are out of reach are asked for again each
     /// heartbeat, wherever the leader has last said that they are. Each source is in exactly one
     /// result.
     async fn read_from_every_node<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         turns: &Semaphore,
+        at_hand: &BTreeSet<u32>,
         read: impl Fn(SourcesAt) -> F,
     ) -> Result<Vec<T>, Failure> {
         let Self { ingester: Ingester { timeouts, runtime, notes, .. }, token, sources, .. } =
@@ -180,7 +236,8 @@ impl<'a> SourceReader<'a> {
         let (mut deadline, mut results) = (runtime.now() + timeout, Vec::new());
         let is_wanted = |at| sources.band_start.is_some() || sources.positions.contains(&at);
         let is_taken = |at| self.taken.as_ref().is_some_and(|it| it.offsets.contains_key(&at));
-        let mut nodes = notes.sources(sources.list, |at| is_wanted(at) && !is_taken(at))?;
+        let is_unread = |at| is_wanted(at) && !is_taken(at) && !at_hand.contains(&at);
+        let mut nodes = notes.sources(sources.list, is_unread)?;
         loop {
             let attempt = |at: SourcesAt| async {
                 let turn = turns.acquire().await;

@@ -9,6 +9,7 @@
 
 mod read;
 mod save;
+mod sections;
 mod slow_peers;
 mod suspected;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use rotamax_wire::{
     versions::PROTOCOL,
 };
 
+pub(crate) use self::sections::FoundSections;
 use self::{slow_peers::SlowPeers, suspected::SuspectedPeers};
 use crate::{host::Shared, metrics::Counters, store::ObjectStore};
 

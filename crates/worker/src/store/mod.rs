@@ -22,6 +22,7 @@ mod notice_mark;
 mod originals;
 mod pages;
 mod range_reader;
+mod sections;
 #[cfg(test)]
 mod tests;
 mod transfer;

@@ -115,6 +115,9 @@ async fn serve_objects(
         Request::ReadRanges(it) => {
             store.serve_read(Responder::new(connection, &it), it.ranges, Traffic::PeerRead).await
         }
+        Request::ReadSections(it) => {
+            store.serve_sections(Responder::new(connection, &it), it).await
+        }
         Request::WriteObject(it) => {
             let connection = Responder::new(connection, &it);
             store.serve_write(connection, it.object, it.durability, it.pin).await
