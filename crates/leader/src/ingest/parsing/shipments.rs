@@ -33,7 +33,11 @@ struct Shipment {
     to: NodeName,
     bytes: u64,
     /// If the bytes have not arrived by then, the machine would have parsed them sooner than it sends them.
-    deadline: Duration,
+    /// There is none until the machine has parsed a piece, which shows its pace.
+    deadline: Option<Duration>,
+    began: Duration,
+    /// Whether the node that it went to has reported the bytes, which may be after the step has ended.
+    has_arrived: bool,
     slot: Slot<ShipPiece>,
     /// Whether the node that it went to has begun to parse it.
     is_begun: bool,
@@ -60,13 +64,13 @@ impl Shipments {
 
     /// The node that has this piece's bytes, and an object for each of its files.
     pub fn arrived(&self, piece: usize) -> Option<(&NodeName, &[Object])> {
-        let shipment = self.by_piece.get(&piece)?;
+        let shipment = self.by_piece.get(&piece).filter(|it| it.has_arrived)?;
         Some((&shipment.to, shipment.slot.output()?))
     }
 
     /// The pieces that have arrived, and are still to be begun.
     pub fn arrivals(&self) -> Vec<usize> {
-        let ready = self.by_piece.iter().filter(|(_, it)| it.slot.output().is_some());
+        let ready = self.by_piece.iter().filter(|(_, it)| it.has_arrived);
         ready.filter(|(_, it)| !it.is_begun).map(|it| *it.0).collect()
     }
 
@@ -92,20 +96,22 @@ impl Shipments {
 
     /// Collects the steps that have ended, and forgets the shipments that have failed.
     pub fn collect(&mut self, cx: &mut Context) {
-        self.by_piece.retain(|_, Shipment { from, to, deadline, slot, is_begun, .. }| {
-            if let Some(Ok(objects)) = cx.steps.collect_aside(cx.cluster, slot) {
-                slot.adopt(objects);
-            }
-            let is_sound = match slot.output() {
-                Some(objects) => {
-                    let is_there = |it| cx.cluster.replicas.storage_nodes(it).any(|it| it == to);
-                    *is_begun || objects.iter().all(is_there)
+        self.by_piece.retain(
+            |_, Shipment { from, to, deadline, slot, has_arrived, is_begun, .. }| {
+                if let Some(Ok(objects)) = cx.steps.collect_aside(cx.cluster, slot) {
+                    slot.adopt(objects);
                 }
-                None => slot.task().is_some() && cx.cluster.now < *deadline,
-            };
-            self.stopped.extend((!is_sound).then(|| from.clone()));
-            is_sound
-        });
+                let is_there = |it| cx.cluster.replicas.storage_nodes(it).any(|it| it == to);
+                let are_there = slot.output().is_some_and(|objects| objects.iter().all(is_there));
+                *has_arrived |= are_there;
+                let is_sound = match *has_arrived {
+                    true => *is_begun || are_there,
+                    false => !slot.is_idle() && deadline.is_none_or(|it| cx.cluster.now < it),
+                };
+                self.stopped.extend((!is_sound).then(|| from.clone()));
+                is_sound
+            },
+        );
     }
 
     /// Whether it is time to call [`Self::start_steps`].
@@ -133,20 +139,25 @@ impl Shipments {
         let wait = |it: &MachineProgress| {
             pace(it) * it.waiting.iter().rev().skip(1).map(|it| it.1).sum::<u64>() as f64
         };
+        let heartbeat = cx.cluster.timeouts.heartbeat();
+        for shipment in self.by_piece.values_mut().filter(|it| it.deadline.is_none()) {
+            let own =
+                machines.iter().find(|it| it.nodes[0] == shipment.from && it.parsed_bytes > 0);
+            let began = shipment.began;
+            shipment.deadline = own.map(|_| began + heartbeat + Duration::from_secs_f64(seconds));
+        }
         let mut outlook = self.outlook(cx.cluster, &machines);
         let mut behind = Vec::from_iter(machines.into_iter().filter(|it| !it.waiting.is_empty()));
         let mut helpers = self.helpers(cx.cluster, &behind);
         behind.retain(|it| !self.stopped.contains(&it.nodes[0]));
         behind.sort_by_cached_key(|it| std::cmp::Reverse(wait(it).to_bits()));
-        let heartbeat = cx.cluster.timeouts.heartbeat();
         for mut machine in behind {
             let up = machine.nodes.iter().filter_map(|it| cx.cluster.members.get(it));
             let up = up.filter(|it| it.up);
             let threads: u32 = up.clone().map(|it| it.spec.threads).sum();
             let sender = up.max_by_key(|it| cx.cluster.tasks.free_memory_bytes(it));
             let Some(sender) = sender.map(|it| it.name().clone()) else { continue };
-            let is_sending =
-                |it: &&Shipment| it.from == machine.nodes[0] && it.slot.task().is_some();
+            let is_sending = |it: &&Shipment| it.from == machine.nodes[0] && !it.has_arrived;
             // Each shipment takes the place of a step that parses.
             for sending in
                 self.by_piece.values().filter(is_sending).count() as u32..threads.div_ceil(2)
@@ -172,13 +183,17 @@ impl Shipments {
                 };
                 let idle_helper = helpers.pop().map(|to| (to, step_seconds));
                 let Some((to, seconds)) = idle_helper.or_else(busy_helper) else { break };
-                let deadline = cx.cluster.now + heartbeat + Duration::from_secs_f64(seconds);
+                let began = cx.cluster.now;
+                let deadline = began + heartbeat + Duration::from_secs_f64(seconds);
+                let deadline = (machine.parsed_bytes > 0).then_some(deadline);
                 let (from, slot) = (machine.nodes[0].clone(), start(cx, pieces, (&sender, &to)));
                 if slot.task().is_none() {
                     break;
                 }
-                self.by_piece
-                    .insert(number, Shipment { from, to, bytes, deadline, slot, is_begun: false });
+                let (has_arrived, is_begun) = (false, false);
+                let shipment =
+                    Shipment { from, to, bytes, deadline, began, has_arrived, slot, is_begun };
+                self.by_piece.insert(number, shipment);
                 machine.waiting.pop();
             }
         }
