@@ -134,20 +134,6 @@ fn complete_withdrawal(
     if is_noted { Ok(()) } else { note_on_a_node(cluster, name, &withdrawals) }
 }
 
-/// A user's record has only the last certificate that was replaced, so that one must be noted before the next.
-fn note_earlier_withdrawals(
-    cluster: &Blocking,
-    name: &str,
-    credentials: &Credentials,
-) -> Result<()> {
-    match cluster.run(cluster.withdrawals_of(name)) {
-        Err(error) if error.kind == ErrorKind::NotFound => Ok(()),
-        Err(error) => Err(error),
-        Ok(made) if note_among(Some(credentials), &made) => Ok(()),
-        Ok(made) => note_on_a_node(cluster, name, &made),
-    }
-}
-
 /// Returns whether the withdrawals are now saved among the operator's credentials.
 fn note_among(credentials: Option<&Credentials>, withdrawals: &[Withdrawal]) -> bool {
     let warn = |error: &Error| {
@@ -194,11 +180,22 @@ fn add(args: AddArgs, global: &Global) -> Result<()> {
         // A repeat of the request would come with the very certificate that it had just replaced.
         return Err(Error::bad_input("to replace your own certificate, add --as-operator"));
     }
-    note_earlier_withdrawals(&cluster, &args.name, &credentials)?;
     // The file is written first, so that nobody's certificate is replaced by one that was not saved.
     ConnectionFile { nodes: own.nodes, tls: Some(identity) }.save(&args.out)?;
-    let added =
-        cluster.run(cluster.change(AdminChange::AddUser { certificate, admin: args.admin }));
+    // A user's record has only the last certificate that was replaced, so that one must be noted before the next.
+    let earlier = match cluster.run(cluster.withdrawals_of(&args.name)) {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(Vec::new()),
+        other => other,
+    };
+    if let Ok(made) = &earlier
+        && !note_among(Some(&credentials), made)
+        && let Err(error) = note_on_a_node(&cluster, &args.name, made)
+    {
+        let _ = fs::remove_file(&args.out);
+        return Err(error);
+    }
+    let change = AdminChange::AddUser { certificate, admin: args.admin };
+    let added = earlier.and_then(|_| cluster.run(cluster.change(change)));
     match added {
         Ok((users, _)) => {
             complete_withdrawal(&cluster, &args.name, Some(&credentials))?;
