@@ -9,7 +9,7 @@ use rotamax_base::Result;
 use rotamax_features::CatalogueHeader;
 use rotamax_model::{BlockSpool, CatalogueWriter, Manifest, ModelWriter, Parts};
 
-use crate::{StoredModel, normalizers::read_normalizers};
+use crate::{StoredModel, normalizers::read_normalizers, read_pin::ReadPin};
 
 /// The memory for class blocks on their way to the disk, and as much again for normalizers.
 pub(crate) const IN_FLIGHT_BYTES: u64 = 256 << 20;
@@ -74,7 +74,7 @@ impl StoredModel {
 
     /// Begins the folder. The catalogue goes to the disk a page at a time.
     async fn export_catalogue(&self, out: &Path) -> Result<ModelWriter> {
-        let header = self.stored_header().await?;
+        let header = stored_header(&self.read_pin, &self.header).await?;
         let mut writer = CatalogueWriter::create(out, self.header.clone(), &header)?;
         drop(header);
         let mut pages = std::pin::pin!(crate::model::pages(&self.read_pin));
@@ -85,16 +85,6 @@ impl StoredModel {
         let view = self.read_pin.view();
         let writer = writer.finish(&view.config, (&self.schedule, &schedule), view.data_hash)?;
         Ok(writer.with_sources(&view.sources))
-    }
-
-    /// The catalogue's header, in a form that the release which trained the model can read.
-    pub(crate) async fn stored_header(&self) -> Result<Vec<u8>> {
-        let config = &self.provenance().config;
-        if config.recipe == RECIPE {
-            return Ok(self.header.to_bytes());
-        }
-        let stored = self.read_pin.fetch("the catalogue", |view| &view.catalogue[0]).await?;
-        CatalogueHeader::stored_keeping_limits(&stored, config.has_limits())
     }
 
     fn blocks_in_flight(&self, memory_bytes: u64) -> usize {
@@ -118,4 +108,14 @@ impl StoredModel {
         let (block, writer) = (self.read_pin.class_block(index).await?, writer.clone());
         self.read_pin.client().runtime.blocking(move || writer.write_block(&block)).await.map(drop)
     }
+}
+
+/// Returns a model's `header` in a form that the release which trained it can read.
+pub(crate) async fn stored_header(read_pin: &ReadPin, header: &CatalogueHeader) -> Result<Vec<u8>> {
+    let view = read_pin.view();
+    if view.config.recipe == RECIPE {
+        return Ok(header.to_bytes());
+    }
+    let stored = read_pin.fetch("the catalogue", |view| &view.catalogue[0]).await?;
+    CatalogueHeader::stored_keeping_limits(&stored, view.config.has_limits())
 }

@@ -21,8 +21,9 @@ use crate::{
 const FEATURE_BYTES: u64 = 12;
 /// `words.json` adds about this much to each name: its column, quotes and a separator.
 const WORD_BYTES: u64 = 16;
-/// A catalogue's header and a schedule take up to this many times their stored size while they are opened.
-const OPENING_FACTOR: u64 = 6;
+/// A catalogue's header or a schedule takes about this many times its stored size while it is opened. A header that is
+/// read back as well takes the second.
+const OPENING_FACTORS: [u64; 2] = [3, 5];
 /// The orders for the weights say where at most this many objects are, and so do those for the normalizers. The writers
 /// of a model with more ask the leader.
 const MOST_LOCATED: usize = 8192;
@@ -81,7 +82,7 @@ impl StoredModel {
         let (view, division) = (self.read_pin.view(), self.outline().division);
         let (header, pages) = view.catalogue.split_at(1);
         let (schedule, features) = (view.schedule.object.bytes, u64::from(view.shape.features));
-        let opening = opening_bytes(&view) + largest(pages);
+        let [opening, reopening] = OPENING_FACTORS.map(|it| it * total(header) + largest(pages));
         let order = |file| {
             let (bytes, least_fetching_bytes) = match file {
                 SharedFile::Weights(number) => {
@@ -96,7 +97,7 @@ impl StoredModel {
                 }
                 SharedFile::Normalizers(..) => unreachable!("no epoch is listed"),
                 SharedFile::Schedule => (schedule, schedule),
-                SharedFile::Catalogue => (total(&view.catalogue), opening),
+                SharedFile::Catalogue => (total(&view.catalogue), reopening),
                 SharedFile::Copy(CatalogueCopy::Features) => (FEATURE_BYTES * features, opening),
                 SharedFile::Copy(CatalogueCopy::Words) => {
                     (total(pages) + WORD_BYTES * features, opening)
@@ -170,7 +171,7 @@ impl Client {
 }
 
 fn opening_bytes(view: &rotamax_wire::ModelView) -> u64 {
-    OPENING_FACTOR * (view.catalogue[0].object.bytes + view.schedule.object.bytes)
+    OPENING_FACTORS[0] * (view.catalogue[0].object.bytes + view.schedule.object.bytes)
 }
 
 fn total(objects: &[Located]) -> u64 {

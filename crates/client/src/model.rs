@@ -41,19 +41,26 @@ impl Client {
         StoredModel::new(read_pin, front)
     }
 
-    /// Downloads and decodes the header of the catalogue and the schedule, side by side.
-    async fn read_front(&self, read_pin: &ReadPin) -> Result<Front> {
+    /// Downloads and decodes the header of the catalogue, and has `finish` work on it on the same thread.
+    pub(crate) async fn read_header<T: Send + 'static>(
+        &self,
+        read_pin: &ReadPin,
+        finish: fn(CatalogueHeader) -> T,
+    ) -> Result<T> {
         let has_limits = read_pin.view().config.has_limits();
         let has_earlier_data = read_pin.view().has_earlier_data;
-        let header = async {
-            let bytes = read_pin.fetch("the catalogue", |view| &view.catalogue[0]).await?;
-            let read = move || -> Result<_> {
-                let mut header = CatalogueHeader::from_bytes(&bytes)?.keeping_limits(has_limits);
-                header.has_earlier_blocks |= has_earlier_data;
-                Ok((header.prediction_digest(), header))
-            };
-            self.runtime.blocking(read).await
+        let bytes = read_pin.fetch("the catalogue", |view| &view.catalogue[0]).await?;
+        let read = move || {
+            let mut header = CatalogueHeader::from_bytes(&bytes)?.keeping_limits(has_limits);
+            header.has_earlier_blocks |= has_earlier_data;
+            Ok(finish(header))
         };
+        self.runtime.blocking(read).await
+    }
+
+    /// Downloads and decodes the header of the catalogue and the schedule, side by side.
+    async fn read_front(&self, read_pin: &ReadPin) -> Result<Front> {
+        let header = self.read_header(read_pin, |it| (it.prediction_digest(), it));
         let schedule = async {
             let bytes = read_pin.fetch("the schedule", |view| &view.schedule).await?;
             self.runtime.blocking(move || Schedule::from_bytes(&bytes)).await

@@ -9,7 +9,8 @@ use rotamax_model::{Courier, Delivery, SharedFile};
 use tokio::sync::OnceCell;
 
 use crate::{
-    Blocking, FileOrder, ModelName, ModelOutline, StoredModel,
+    Blocking, FileOrder, ModelName, ModelOutline,
+    export::stored_header,
     file_orders::{Sources, largest},
     normalizers::read_run,
     read_pin::{ReadPin, class_block_of},
@@ -29,8 +30,8 @@ impl Blocking {
         orders: &[FileOrder],
         (at_once, memory_bytes): (usize, u64),
     ) -> Result<Vec<Delivery>> {
-        let (read_pin, model) = Default::default();
-        let export = Export { cluster: self, outline, courier, memory_bytes, read_pin, model };
+        let (read_pin, header) = Default::default();
+        let export = Export { cluster: self, outline, courier, memory_bytes, read_pin, header };
         let waiting = Mutex::new(orders.iter());
         let waiting = || waiting.lock().expect("no delivery panicked");
         let lane = || {
@@ -57,10 +58,10 @@ struct Export<'a> {
     outline: ModelOutline,
     courier: &'a Courier,
     memory_bytes: u64,
-    /// It is taken only if an order does not say where an object is now.
+    /// It is taken only for the objects of which an order does not say where they are now.
     read_pin: OnceCell<ReadPin>,
     /// The catalogue's header grows with the classes, so only those who need it fetch it.
-    model: OnceCell<StoredModel>,
+    header: OnceCell<CatalogueHeader>,
 }
 
 impl Export<'_> {
@@ -73,8 +74,12 @@ impl Export<'_> {
     }
 
     fn pages(&self) -> Result<Pages<'_>> {
-        let open = self.model.get_or_try_init(|| self.cluster.stored_model(self.name()));
-        Ok(Pages { export: self, model: self.cluster.run(open)? })
+        self.cluster.run(async {
+            let read_pin = self.read_pin().await?;
+            let header =
+                self.header.get_or_try_init(|| self.cluster.read_header(read_pin, |it| it));
+            Ok(Pages { export: self, read_pin, header: header.await? })
+        })
     }
 
     fn in_flight(&self, largest_bytes: u64) -> usize {
@@ -116,7 +121,11 @@ impl Export<'_> {
             })?),
             SharedFile::Catalogue => {
                 let pages = self.pages()?;
-                courier.catalogue(bytes, cluster.run(pages.model.stored_header())?, &pages)
+                courier.catalogue(
+                    bytes,
+                    cluster.run(stored_header(pages.read_pin, pages.header))?,
+                    &pages,
+                )
             }
             SharedFile::Copy(copy) => courier.copy((copy, bytes), &self.pages()?),
         }
@@ -126,16 +135,17 @@ impl Export<'_> {
 /// A catalogue whose pages are fetched from the nodes each time.
 struct Pages<'a> {
     export: &'a Export<'a>,
-    model: &'a StoredModel,
+    read_pin: &'a ReadPin,
+    header: &'a CatalogueHeader,
 }
 
 impl CataloguePages for Pages<'_> {
     fn header(&self) -> &CatalogueHeader {
-        self.model.header()
+        self.header
     }
 
     fn visit_pages(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        let read_pin = &self.model.read_pin;
+        let read_pin = self.read_pin;
         let parts = &read_pin.view().catalogue;
         let fetch = |part| read_pin.fetch("the catalogue", move |view| &view.catalogue[part]);
         let at_once = self.export.in_flight(largest(&parts[1..]));

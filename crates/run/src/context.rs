@@ -8,12 +8,12 @@ use std::{
 
 use rotamax_base::Result;
 use rotamax_client::Blocking;
-use rotamax_wire::NodeSpec;
+use rotamax_wire::{NodeSpec, NodeView};
 
 use crate::{
     PinnedRun,
     bulletin::{Errand, ErrandId, Post},
-    decisions::{Trouble, machine_by_machine},
+    decisions::Trouble,
     watchdog::Watchdog,
 };
 
@@ -58,11 +58,15 @@ impl Context {
         self.hand_out(0, []);
     }
 
-    /// Returns the nodes that are up and stay, but for those on this machine. The first are all on different machines.
+    /// Returns the nodes that are up and stay, but for those on this machine.
+    pub fn other_nodes(&self, cluster: &Blocking) -> Result<Vec<NodeView>> {
+        let mut nodes = cluster.run(cluster.cluster())?.nodes;
+        nodes.retain(|it| it.up && it.drain.is_none() && it.spec.host != self.post.0.spec().host);
+        Ok(nodes)
+    }
+
+    /// Returns what those nodes say about themselves.
     pub fn other_machines(&self, cluster: &Blocking) -> Result<Vec<NodeSpec>> {
-        let nodes = cluster.run(cluster.cluster())?.nodes.into_iter();
-        let staying = nodes.filter(|it| it.up && it.drain.is_none()).map(|it| it.spec);
-        let others = staying.filter(|it| it.host != self.post.0.spec().host).collect();
-        Ok(machine_by_machine(others, |it: &NodeSpec| it.host.clone()))
+        Ok(self.other_nodes(cluster)?.into_iter().map(|it| it.spec).collect())
     }
 }

@@ -64,9 +64,12 @@ impl<'a> Draft<'a> {
         let shares = deal(files, |it| it.bytes, idle.len());
         let link = self.context.post.0.link_rate();
         let link = link.map_or(USUAL_BYTES_PER_SECOND, |it| it.bytes_per_second());
-        // The writer of a file of half the largest share has read it back by the time that share has been sent.
-        let largest = shares.iter().map(|it| it.iter().map(|it| it.bytes).sum()).max().unwrap_or(0);
-        let most_read_back_bytes = ((ROUND_SECONDS * link) as u64).max(largest / 2);
+        // A writer of several files reads one back while it sends the next. But if one is most of the largest share, there
+        // is a round of reading anyway.
+        let sizes = || shares.iter().map(|share| share.iter().map(|it| it.bytes));
+        let half_share = sizes().map(Iterator::sum::<u64>).max().unwrap_or(0) / 2;
+        let has_round = sizes().flatten().any(|bytes| bytes > half_share);
+        let most_read_back_bytes = if has_round { (ROUND_SECONDS * link) as u64 } else { u64::MAX };
         let (count, draft, round, outline) =
             (shares.len(), self.open.name(), self.round, self.outline);
         let errand = |files| {

@@ -23,9 +23,11 @@ use crate::{
 };
 
 const MOST_EXPORT_BYTES: u64 = 256 << 20;
-/// While the job trains, a share fetches this much ahead and sends as much, by what the node can spare. With the first,
-/// one part of a file is made while another is on its way.
-const EARLY_BYTES: [u64; 2] = [16 << 20, 8 << 20];
+/// While the job trains, a share sends this much at a time, by what the node can spare. With the first, one part of a file
+/// is made while another is on its way.
+const EARLY_SENDING_BYTES: [u64; 2] = [16 << 20, 8 << 20];
+/// It fetches this much ahead, or one object.
+const EARLY_FETCHING_BYTES: u64 = 4 << 20;
 /// What a share's threads and connections take.
 const THREADS_BYTES: u64 = 6 << 20;
 /// A share that is no longer wanted gets this long to take its files back.
@@ -148,32 +150,32 @@ fn write(
     let Share { draft, round, outline, files, most_read_back_bytes, is_early } = share;
     let (count, bytes) = (files.len(), ByteSize(files.iter().map(|it| it.bytes).sum()));
     let fetching_bytes = files.iter().map(|it| it.least_fetching_bytes).max().unwrap_or(0);
-    let (at_once, memory, _permit) = if *is_early {
-        let reserve = |memory: u64| {
-            let needed = fetching_bytes + 2 * memory.min(bytes.0) + THREADS_BYTES;
-            Some(memory).zip(node.reserve_side_memory(needed))
+    let (at_once, [fetching, sending], _permit) = if *is_early {
+        let reserve = |sending: u64| {
+            let needed = fetching_bytes + EARLY_FETCHING_BYTES + sending + THREADS_BYTES;
+            Some(sending).zip(node.reserve_side_memory(needed))
         };
-        let Some((memory, permit)) = EARLY_BYTES.into_iter().find_map(reserve) else {
+        let Some((sending, permit)) = EARLY_SENDING_BYTES.into_iter().find_map(reserve) else {
             tracing::info!("this node has no memory to spare for the model's files yet");
             return Ok(Done::default());
         };
         tracing::info!("writing ahead {count} of the model's files, about {bytes}");
-        (1, memory, Some(permit))
+        (1, [EARLY_FETCHING_BYTES, sending], Some(permit))
     } else {
         tracing::info!("writing {count} of the model's files, about {bytes}");
         // The job has ended, so its slices have left this much of the budget free, and as much again for what is being sent.
         let memory = MOST_EXPORT_BYTES.min(node.spec().memory_bytes / 8);
         let largest = files.iter().map(|it| it.bytes).fold(fetching_bytes, u64::max);
         let at_once = files_at_once(memory, largest, count);
-        (at_once, memory / at_once as u64, None)
+        (at_once, [memory / at_once as u64; 2], None)
     };
     let courier =
-        Courier::to(run.order().out(), (draft, outline.division), memory, *most_read_back_bytes)?;
+        Courier::to(run.order().out(), (draft, outline.division), sending, *most_read_back_bytes)?;
     let ended = || Error::unavailable("the leader no longer needs it");
     let deliver = || {
         let check = move || if is_stopped.load(Relaxed) { Err(ended()) } else { Ok(()) };
         let cluster = connect(run, node)?.interrupted_by(check);
-        let deliveries = cluster.deliver(*outline, &courier, files, (at_once, memory))?;
+        let deliveries = cluster.deliver(*outline, &courier, files, (at_once, fetching))?;
         // The leader may have cleared the draft away while this process was paused.
         if run.has_round(round + 1)? { Err(ended()) } else { Ok(Done { deliveries, view: None }) }
     };

@@ -14,14 +14,14 @@ use std::{cell::RefCell, thread::sleep, time::Duration};
 use rotamax_base::{Digest, Error, ErrorKind, Result, address::is_address};
 use rotamax_client::{Blocking, FileOrder, ModelName, ModelOutline, StoredModel};
 use rotamax_model::{Delivery, DraftOwner, Folder, ModelWriter, OpenDraft, SharedFile};
-use rotamax_wire::JobId;
+use rotamax_wire::{JobId, NodeView};
 
 use self::ahead::Ahead;
 use crate::{
     bulletin::Errand,
     context::Context,
     crew::{Crew, Setback},
-    decisions::{Fault, Helper, Helpers, Silence, longest_silence},
+    decisions::{Candidate, Fault, Helper, Helpers, Silence, best_first, longest_silence},
     draft::Draft,
 };
 
@@ -86,12 +86,20 @@ impl<'a> Publisher<'a> {
     }
 
     fn choose_helpers(&self) -> Result<Vec<Helper>, Fault> {
-        let others = self.context.other_machines(self.cluster)?.into_iter().map(|it| Helper {
-            name: it.peer.name.to_string(),
-            process: it.incarnation,
-            memory_bytes: it.memory_bytes,
-        });
-        self.helpers.choose(others.collect()).map_err(Fault::Proven)
+        let candidate = |NodeView { spec, job, metrics, .. }| Candidate {
+            helper: Helper {
+                name: spec.peer.name.to_string(),
+                process: spec.incarnation,
+                memory_bytes: spec.memory_bytes,
+            },
+            machine: spec.host.to_string(),
+            has_slices: job.is_some(),
+            speed: Some(metrics.arithmetic)
+                .filter(|it| it.seconds > 0.0)
+                .map(|it| it.amount / it.seconds),
+        };
+        let others = self.context.other_nodes(self.cluster)?.into_iter().map(candidate);
+        self.helpers.choose(best_first(others.collect())).map_err(Fault::Proven)
     }
 
     fn await_helpers(&self) -> Result<Vec<Helper>, Fault> {

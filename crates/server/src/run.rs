@@ -88,13 +88,12 @@ impl RunningNode {
         self.node.abstain(Some(why));
     }
 
-    /// Takes memory for as long as the result is kept, if it is free now. That is what the node leaves beside its slices, or
-    /// up to twice as much if nothing else wants it.
+    /// Takes memory for as long as the result is kept, if it is free now or only caches have it. That is what the node leaves
+    /// beside its slices, or up to four times as much if the former is then still left.
     pub fn reserve_side_memory(&self, bytes: u64) -> Option<impl Send + Sync + use<>> {
         let side_bytes = rotamax_planner::side_bytes(self.spec.memory_bytes);
-        let fits = bytes <= side_bytes
-            || (bytes <= 2 * side_bytes && self.node.has_memory_to_spare(bytes));
-        fits.then(|| self.node.reserve_memory(bytes)).flatten()
+        let _margin = self.node.reserve_memory(if bytes > side_bytes { side_bytes } else { 0 })?;
+        (bytes <= 4 * side_bytes).then(|| self.node.reserve_memory(bytes)).flatten()
     }
 
     /// Fails unless a job may have the node read this file.

@@ -265,11 +265,6 @@ impl Node {
         self.memory.try_permit(bytes)
     }
 
-    /// Whether this much of the node's budget is free, with a margin, and nothing is waiting for any.
-    pub fn has_memory_to_spare(&self, bytes: u64) -> bool {
-        self.memory.has_to_spare(bytes)
-    }
-
     /// Says how much memory the processes have that this node has started to write to the archive. Its caches
     /// make room for them. Its tasks never wait for them, because an archive may hang.
     pub fn set_writers_memory(&self, bytes: u64) {

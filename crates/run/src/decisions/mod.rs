@@ -10,7 +10,9 @@ mod views;
 
 pub use self::{
     job::{Call, Course, Following, JobFacts, RollCall, Step},
-    shares::{Helper, Helpers, Silence, deal, files_at_once, longest_silence, machine_by_machine},
+    shares::{
+        Candidate, Helper, Helpers, Silence, best_first, deal, files_at_once, longest_silence,
+    },
     state::{Absence, Fate, Looks, Presence, Solitude, Standing, TurnToBegin},
     trouble::{Fault, Opinion, Remedy, Streak, Trouble, weigh_opinions},
     views::{PinsFate, View, weigh_views},

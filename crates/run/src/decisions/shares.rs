@@ -10,6 +10,8 @@ const FILE_COST_BYTES: u64 = 4 << 20;
 const BYTES_PER_FILE: [u64; 2] = [1 << 20, 16 << 20];
 /// One file's reading back overlaps the next one's writing, and small files' requests wait together.
 const MOST_FILES_AT_ONCE: usize = 32;
+/// A helper is slow if it has less than this share of the median speed.
+const SLOW_SHARE: f64 = 0.7;
 /// The leader blames itself once so many helpers have failed with a draft to themselves.
 const MOST_LONE_FAILURES: u32 = 3;
 const LEAST_SILENCE: Duration = Duration::from_secs(20);
@@ -75,11 +77,32 @@ pub fn deal<T>(mut work: Vec<T>, bytes: impl Fn(&T) -> u64, helpers: usize) -> V
     shares.into_iter().map(|it| it.1).collect()
 }
 
-/// Orders processes so that each machine has one before any has two. Those of one machine share its link.
-pub fn machine_by_machine<T, M: Ord>(processes: Vec<T>, machine: impl Fn(&T) -> M) -> Vec<T> {
-    let mut counts = BTreeMap::<M, u32>::new();
-    let rank = |it| (*counts.entry(machine(&it)).and_modify(|it| *it += 1).or_default(), it);
-    let mut ranked = Vec::from_iter(processes.into_iter().map(rank));
+/// A helper, with what shows how soon it would finish a large file.
+pub struct Candidate {
+    /// The helper.
+    pub helper: Helper,
+    /// Its machine, whose link its processes share.
+    pub machine: String,
+    /// Whether it is training.
+    pub has_slices: bool,
+    /// How fast its tiles have been, if it has run any.
+    pub speed: Option<f64>,
+}
+
+/// Orders helpers for the files, which are dealt from the largest down. Slow ones come last. Of the others, each machine has
+/// one before any has two, and those that do not train, and then the faster, come first.
+pub fn best_first(mut candidates: Vec<Candidate>) -> Vec<Helper> {
+    let mut speeds = Vec::from_iter(candidates.iter().filter_map(|it| it.speed));
+    speeds.sort_by(f64::total_cmp);
+    let usual = speeds.get(speeds.len() / 2).copied().unwrap_or(0.0);
+    let speed = |it: &Candidate| it.speed.unwrap_or(usual);
+    candidates.sort_by(|a, b| a.has_slices.cmp(&b.has_slices).then(speed(b).total_cmp(&speed(a))));
+    let mut counts = BTreeMap::<String, u32>::new();
+    let rank = |it: Candidate| {
+        let is_slow = speed(&it) < SLOW_SHARE * usual;
+        ((is_slow, *counts.entry(it.machine).and_modify(|it| *it += 1).or_default()), it.helper)
+    };
+    let mut ranked = Vec::from_iter(candidates.into_iter().map(rank));
     ranked.sort_by_key(|it| it.0);
     ranked.into_iter().map(|it| it.1).collect()
 }
@@ -156,9 +179,22 @@ mod tests {
     }
 
     #[test]
-    fn the_largest_files_go_to_different_machines() {
-        let helpers = machine_by_machine(vec!["a1", "a2", "a3", "b1", "b2", "c1"], |it| &it[..1]);
-        assert_eq!(helpers, ["a1", "b1", "c1", "a2", "b2", "a3"]);
+    fn the_largest_files_go_to_different_machines_that_are_fast_or_idle() {
+        let facts = [
+            ("a", true, Some(10.0)),
+            ("a", true, Some(12.0)),
+            ("b", false, Some(4.0)),
+            ("c", true, Some(9.0)),
+            ("d", false, None),
+        ];
+        let candidate = |(helper, (machine, has_slices, speed)): (_, (&str, _, _))| Candidate {
+            helper,
+            machine: machine.into(),
+            has_slices,
+            speed,
+        };
+        let helpers = best_first(machines(5).into_iter().zip(facts).map(candidate).collect());
+        assert_eq!(Vec::from_iter(helpers.iter().map(|it| it.process)), [4, 1, 3, 0, 2]);
         let shares = deal(vec![1, 90, 2, 80, 3], |it| it << 20, 3);
         assert_eq!(shares, [vec![90], vec![80], vec![3, 2, 1]]);
     }
