@@ -41,7 +41,8 @@ A draft on a disk holds the lock that keeps other writers out, so only buckets a
 
 ## The backups
 
-Each commit started about 2,000 uploads at once. They were over after 2.5 s, but the state's own requests waited for that long. Now 48 are under way, or one for every eight nodes.
+Each commit started about 2,000 uploads at once. They were over after 2.5 s, but the state's own requests waited for that long. Now 128 are under way, or one for every four nodes.
+With 48, an epoch's backups took 8 of its 9 s, which leaves too long a time in which lost class blocks must be trained again.
 The last epoch waits for eight failure timeouts, by which time a calm run has ended. Notice to any node lifts both limits.
 
 The earlier epochs' normalizers still go to the store twice, as backups and as the model's files. To restore from a draft, a new leader would have to trust

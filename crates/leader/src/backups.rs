@@ -19,8 +19,8 @@ use crate::{cluster::Cluster, membership::Member, tasks::TaskHandle};
 const MOST_MOVES_OF_A_NODE: u64 = 8;
 /// The store also has the records, whose requests would wait behind a flood of backups. So only this many are under way,
 /// or one for this many nodes if that is more, unless a node is leaving.
-const USUAL_BACKUPS_AT_ONCE: usize = 48;
-const NODES_FOR_A_BACKUP: usize = 8;
+const USUAL_BACKUPS_AT_ONCE: usize = 128;
+const NODES_FOR_A_BACKUP: usize = 4;
 /// After this many failures to restore an object, it is computed again instead.
 const MOST_FAILURES: u32 = 8;
 /// A new leader takes nothing for lost for up to this many failure timeouts, while it has no listing.
