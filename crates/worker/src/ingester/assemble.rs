@@ -116,7 +116,7 @@ async fn share_table(
         let table = cx.compute(move || TermTable::from_bytes(&bytes)).await?;
         Ok(Permitted::new(table, cx.permit.hand_over(Need::Shared)))
     };
-    let table = cx.ingester.term_table.get(table.object.digest, make).await?;
+    let table = cx.ingester.term_table.get(cx, (table.object.digest, 0), make).await?;
     drop(cx.permit.hand_over(Need::Shared));
     Ok(Some(table))
 }

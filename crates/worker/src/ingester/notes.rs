@@ -18,6 +18,7 @@ use crate::{
     reports::Reports,
 };
 
+pub(super) type AnyValue = Arc<dyn Send + Sync>;
 type PrefetchedParts = Vec<Arc<Permitted<Prefetched>>>;
 
 #[derive(Default)]
@@ -25,6 +26,8 @@ struct JobNotes {
     /// The lists of sources, by their numbers. Each has the hash and the node of each position.
     source_lists: BTreeMap<u64, BTreeMap<u32, (Digest, Peer)>>,
     prefetched: Vec<Arc<Evictable<Prefetched>>>,
+    /// See [`IngestNotes::keep_shared`].
+    shared: Option<Arc<Evictable<AnyValue>>>,
     plan: Option<Box<ReadingPlan>>,
     receipts: Vec<Receipt>,
     /// The receipts of listings, which may be long, in the compact form of a message.
@@ -51,7 +54,7 @@ impl JobNotes {
     }
 }
 
-/// The lists of sources and the prefetched sections last for one session. The plans and the receipts last until a leader says that
+/// The lists of sources, the prefetched sections and the shared value last for one session. The plans and the receipts last until a leader says that
 /// their job's ingest has ended.
 #[derive(Default)]
 pub(crate) struct IngestNotes {
@@ -106,6 +109,7 @@ impl IngestNotes {
         self.jobs().retain(|&job, notes| {
             notes.source_lists.clear();
             notes.prefetched.clear();
+            notes.shared = None;
             notes.remembered().for_each(|it| reports.send(Report::Remembered(job, it)));
             notes.plan.is_some() || !notes.receipts.is_empty() || !notes.listings.is_empty()
         });
@@ -126,6 +130,14 @@ impl IngestNotes {
     pub(super) fn keep_prefetched(&self, part: Arc<Evictable<Prefetched>>) {
         let job = current_job();
         as_metadata(|| self.jobs().entry(job).or_default().prefetched.push(part));
+    }
+
+    /// Keeps the current job's latest [shared value](super::shared_value) alive while none of its steps is running.
+    pub(super) fn keep_shared(&self, value: Arc<Evictable<AnyValue>>) {
+        self.jobs()
+            .get_mut(&current_job())
+            .into_iter()
+            .for_each(|it| it.shared = Some(value.clone()));
     }
 
     /// Removes and returns the current job's small parts that have these sections, if they are enough to be joined.

@@ -36,7 +36,8 @@ pub(super) async fn scatter(cx: &StepContext<'_>, step: &Scatter) -> Result<Vec<
         Ok(scatterer.await?.coding_rows(step.codes_rows))
     };
     let key = (step.numbering.object.digest, step.codes_rows);
-    let scatterer = cx.ingester.scatterer.get(key, make).await?;
+    let bytes = Scatterer::memory_bytes(step.numbering_bytes, 0);
+    let scatterer = cx.ingester.scatterer.get(cx, (key, bytes), make).await?;
     let mut runs = Vec::new();
     for chunks in step.chunks.chunks(step.chunks_at_once as usize) {
         let first = step.first_chunk + runs.len() as u32;
