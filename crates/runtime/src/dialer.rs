@@ -229,6 +229,11 @@ impl Dialer {
         self.idle.lock().unwrap().clear();
     }
 
+    /// Like [`Self::close_idle`], for the connections to the peer that has this name.
+    pub fn close_idle_to(&self, name: &str) {
+        self.idle.lock().unwrap().retain(|idle| idle.route.name.as_deref() != Some(name));
+    }
+
     fn take_idle(&self, route: &Route) -> Option<Connection> {
         let now = self.runtime.now();
         let mut idle = self.idle.lock().unwrap();

@@ -79,9 +79,9 @@ impl PeerClient {
 
     /// Fails every transfer with a peer that the leader suspects, until the peer is back.
     pub fn note_suspected(&self, peer: NodeName) {
-        self.suspected.insert(peer);
         // When the peer is back, TCP may take seconds to revive an old connection to it.
-        self.dialer.close_idle();
+        self.dialer.close_idle_to(&peer);
+        self.suspected.insert(peer);
     }
 
     /// Allows transfers with a peer that the leader has heard from again.

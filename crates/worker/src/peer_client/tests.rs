@@ -73,6 +73,21 @@ fn a_read_moves_to_the_next_copy_as_soon_as_the_leader_suspects_a_peer() {
 }
 
 #[test]
+fn only_the_connections_to_a_suspected_peer_are_closed() {
+    World::run(async |world| {
+        let (reader, object) = (world.node("a"), world.node("b").put(b"weights").await);
+        reader.peers.fetch(&object).await.unwrap();
+        // From now on only the open connection is answered.
+        world.silence("b");
+        for (suspect, is_kept) in [("c", true), ("b", false)] {
+            reader.peers.note_suspected(suspect.into());
+            reader.peers.note_back(&suspect.into());
+            assert_eq!(reader.peers.fetch(&object).await.is_ok(), is_kept);
+        }
+    });
+}
+
+#[test]
 fn a_failed_batch_is_read_object_by_object_and_names_the_one_at_fault() {
     World::run(async |world| {
         let [reader, first, second] = ["a", "b", "c"].map(|name| world.node(name));
