@@ -26,27 +26,27 @@ async fn put_source(node: &TestNode, position: u32) -> SourcesAt {
     SourcesAt { peer: node.shared.spec.peer.clone(), objects: vec![(position, digest)] }
 }
 
+async fn context(ingester: &Ingester) -> StepContext<'_> {
+    StepContext {
+        ingester,
+        token: token(1),
+        permit: GrowingPermit::new(ingester.memory.permit(0).await.unwrap()),
+        stalls: StallReports { token: token(1), reports: unread() },
+        reading: None,
+        reading_id: Default::default(),
+        copies: Vec::new(),
+        spent: TimeSpent::default(),
+    }
+}
+
 /// Reads the last two sections of every source, and returns them as text.
 async fn gather(
     ingester: &Ingester,
     nodes: &[SourcesAt],
     may_wait: bool,
 ) -> Result<String, Failure> {
-    let permit = GrowingPermit::new(ingester.memory.permit(0).await?);
-    let stalls = StallReports { token: token(1), reports: unread() };
-    let (cx, sources) = (
-        StepContext {
-            spent: TimeSpent::default(),
-            ingester,
-            token: token(1),
-            permit,
-            stalls,
-            reading: None,
-            reading_id: Default::default(),
-            copies: Vec::new(),
-        },
-        Sources { list: 7, positions: 0..2, band_start: None, may_wait },
-    );
+    let cx = context(ingester).await;
+    let sources = Sources { list: 7, positions: 0..2, band_start: None, may_wait };
     ingester.notes.note(0, IngestNote::Sources(7, nodes.into()));
     let gathered = cx.gather(&sources, 1..3, |_| 0).await?;
     Ok(String::from_utf8(gathered.by_source().concat().concat()).unwrap())
@@ -70,6 +70,40 @@ fn a_step_that_may_wait_reads_a_source_from_the_node_to_which_it_has_moved() {
             .sleep(TIMEOUT)
             .map(|()| ingester.notes.note(0, IngestNote::Sources(7, [moved].into())));
         assert_eq!(futures::join!(gather(&ingester, &sources, true), tell).0.unwrap(), "b0c0b1c1");
+    });
+}
+
+#[test]
+fn sections_come_with_their_indexes_only_if_they_are_small_enough() {
+    World::run(async |world| {
+        let (reader, other) = (world.node("a"), world.node("b"));
+        let sources = [put_source(&other, 0).await, put_source(&other, 1).await];
+        let objects = Vec::from_iter(sources.iter().map(|it| it.objects[0].1));
+        for (node, most_bytes) in [(&reader, 8), (&reader, 7), (&other, 8), (&other, 7)] {
+            let found =
+                node.peers.find_sections(&sources[0].peer, objects.clone(), 1..3, most_bytes);
+            let found = found.await.unwrap();
+            assert_eq!(found.offsets, [[34, 36, 38]; 2]);
+            let expected = (most_bytes == 8).then_some(&b"b0c0b1c1"[..]);
+            assert_eq!(found.bytes.as_ref().map(|it| &it[..8]), expected);
+        }
+    });
+}
+
+#[test]
+fn a_shared_value_outlives_its_step_until_the_ingest_ends_or_its_memory_is_wanted() {
+    World::run(async |world| {
+        let node = world.node("a");
+        let (ingester, shared) = (ingester(&node), SharedValue::default());
+        let cx = context(&ingester).await;
+        let get =
+            async |new: u32| *shared.get(&cx, ((), 100 << 20), async { Ok(new) }).await.unwrap();
+        ingester.notes.note(0, IngestNote::Sources(7, [].into()));
+        assert_eq!([get(1).await, get(2).await], [1, 1]);
+        drop(node.shared.memory.permit(150 << 20).await.unwrap());
+        assert_eq!([get(3).await, get(4).await], [3, 3]);
+        ingester.notes.note(0, IngestNote::Ended);
+        assert_eq!([get(5).await, get(6).await], [5, 6]);
     });
 }
 
