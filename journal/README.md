@@ -126,6 +126,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [compact-shuffle.md](compact-shuffle.md) | Rows of text cross the network as their words, and a block's home relays them to its second holder. |
 | [late-steps.md](late-steps.md) | Idle nodes repeat the late steps of ingest, and parse pieces of a slow machine's files. |
 | [overlapping-the-shuffle.md](overlapping-the-shuffle.md) | Runs are fetched during scattering, freed pages are reused, and a slow machine ships its pieces early. |
+| [straight-to-the-homes.md](straight-to-the-homes.md) | On 256 nodes, term lists and runs go straight to their homes while others are being made, in one call each, and not through the grid. |
 | [adopting-ingest.md](adopting-ingest.md) | Nodes keep receipts for their steps, so that a new leader need not begin an ingest again. |
 | [indexing-ahead.md](indexing-ahead.md) | Example blocks are indexed while others are assembled, and the classes are ordered on several nodes. |
 | [cutting-at-home.md](cutting-at-home.md) | The first cut keeps the bounds of ingest's homes if a few are absent, and a new leader uses the nodes that replace lost ones. |

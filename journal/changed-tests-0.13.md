@@ -63,8 +63,8 @@ Up to that commit, no test file was deleted, no seed was changed, no test of 0.1
 Two tests of `recovery::` in the simulator were changed later. They connect again, because a client now stays with the cluster that first answered it.
 These were changed after the reading too. Another tester read all but the clone's case and the last, and found the first two, the half-trained job's and the bucket's case looser than before.
 
-- `much_of_the_term_lists_is_sent_while_pieces_are_being_parsed` misses its bound of 0.75, with 0.83, and is now an expected failure that must stay under 0.9.
-- Seed 2 of `a_slow_nodes_steps_are_repeated_by_idle_ones` misses its bound, and is an expected failure of its own. Seed 20 takes its place.
+- `much_of_the_term_lists_is_sent_while_pieces_are_being_parsed` misses its bound of 0.75, with 0.83, and is now an expected failure that must stay under 0.9. It is a plain test again, with its first bound.
+- Seed 2 of `a_slow_nodes_steps_are_repeated_by_idle_ones` misses its bound, and is an expected failure of its own. Seed 20 takes its place. It is back in that test, since [its cause was mended](straight-to-the-homes.md#the-simulators-two-bounds).
 - `a_rebuild_fits_beside_a_half_written_epoch` counts the accepted results, since a request for the status could miss the moment.
 - `a_node_that_has_no_leader_and_no_copies_stops_soon`, which is 0.12.0's test renamed, expects the refusal that a node with a replica of the records now gives.
 - `new-archive-lacks-deleted-jobs-models` gives `--forget-archive` after it renames the archive, as the changelog now asks.
