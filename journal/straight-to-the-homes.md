@@ -17,6 +17,7 @@
 4. **Small fetched parts are joined into ones of 512 KiB.** Thousands of them would have left holes in the heap, which count against the memory cap. That is by reading, and was not seen.
 5. **The term table and the numbering are kept in spare memory between a node's steps.** Each was fetched, hashed and built about three times, because a node's two steps often ended together.
 6. **A suspicion closes only the connections to the suspect.** Before, a node closed all that were idle. The run on 1,024 nodes had over 900 suspicions while it assembled, which were announced in several waves.
+7. **The pause between waves grows** from 1 to 4 ms for each node, as a phase goes on. With a steady one, 30 s of parsing had 29,000 tasks that fetch. Its gain was not measured.
 
 ## What they gained
 
@@ -32,6 +33,7 @@ These are single runs on the same 64 machines, and both gave the same data set. 
 | **In all** | **20.2** | **13.0** | |
 | MB that a machine sent during assembling | 581 | 343 | |
 
+With one node of four threads on each machine, the same part took 11.2 s.
 Each step now logs what it has fetched, gathered, saved and computed, under `tasks=debug`.
 
 ## What binds now

@@ -19,6 +19,9 @@ use crate::{cluster::Cluster, tasks::TaskHandle};
 const WAVES_OF_A_HEARTBEAT: u32 = 4;
 const PAUSE_FOR_A_PIECE: Duration = Duration::from_micros(20);
 const PAUSE_FOR_A_NODE: Duration = Duration::from_millis(1);
+/// The last of those grows to this share of the time since the first wave, and to at most this many times itself.
+const PAUSES_OF_THE_TIME_SO_FAR: u32 = 16;
+const MOST_GROWTH_OF_A_PAUSE: u32 = 4;
 /// A connection is worth [`least_fetched_bytes`](rotamax_planner::IngestScale), and this many calls as much.
 const CALLS_WORTH_A_CONNECTION: u64 = 6;
 /// The memory of a step, beside what it keeps.
@@ -54,6 +57,7 @@ pub(super) struct Prefetching {
     /// The sources that are in no wave yet, by the nodes that have them.
     pending: BTreeMap<NodeName, Vec<Object>>,
     next_look: Duration,
+    first_wave_at: Duration,
 }
 
 impl Prefetching {
@@ -78,7 +82,9 @@ impl Prefetching {
         }
         if cluster.now >= self.next_look {
             let pause = cluster.timeouts.heartbeat() / WAVES_OF_A_HEARTBEAT;
-            let pause = pause.max(PAUSE_FOR_A_NODE * self.homes.len() as u32);
+            let least = PAUSE_FOR_A_NODE * self.homes.len() as u32;
+            let grown = (cluster.now - self.first_wave_at) / PAUSES_OF_THE_TIME_SO_FAR;
+            let pause = pause.max(grown.clamp(least, MOST_GROWTH_OF_A_PAUSE * least));
             self.next_look = cluster.now + pause.max(PAUSE_FOR_A_PIECE * makers.pieces() as u32);
             self.add_wave(cluster, makers);
         }
@@ -147,6 +153,7 @@ impl Prefetching {
         }
         self.waves.push(wave);
         if self.homes.is_empty() {
+            self.first_wave_at = cluster.now;
             let home = |(node, band)| Home { node, band, waves: 0, task: None };
             self.homes = makers.bands(cluster).into_iter().map(home).collect();
         }
