@@ -37,10 +37,6 @@ const MOST_CALLERS: u32 = 32;
 /// left with much when the others have finished.
 const USUAL_PIECE_BYTES: u64 = 24 << 20;
 const MOST_PIECES_OF_A_THREAD: u64 = 6;
-/// Each cut of an object costs its store two more requests. So pieces of objects may be twice as large, up to this size,
-/// until each thread has only so many left. Those still even out the ends.
-const LARGE_PIECE_BYTES: u64 = 64 << 20;
-const LAST_PIECES_OF_A_THREAD: u64 = 2;
 /// Small files are joined, because each piece has a task, a summary and a run of its own. But they
 /// leave at least this many pieces, or one for each node.
 const FEWEST_JOINED_PIECES: usize = 8;
@@ -603,16 +599,9 @@ fn cut(cx: &Context, cutting: Cutting, parts: Vec<(Part, Origin)>) -> Vec<(Piece
     let callers = u64::from(cutting.nodes.min(MOST_CALLERS));
     let shared_piece_bytes = shared_piece_bytes.max(callers * PIECE_BYTES_FOR_A_CALLER);
     let most_bytes = 4 * cutting.chunk_bytes;
-    let last_bytes = LAST_PIECES_OF_A_THREAD * u64::from(cutting.threads) * shared_piece_bytes;
-    let has_large_pieces = shared_bytes >= 2 * last_bytes;
-    let mut left_bytes = shared_bytes;
     let pieces_of = |(part, origin): &(Part, Origin)| {
-        left_bytes = left_bytes.saturating_sub(part.bytes);
         let piece_bytes = match origin {
             Origin::Machine(nodes) => piece_bytes(machine_bytes[nodes] / threads(nodes), 1),
-            _ if has_large_pieces && left_bytes >= last_bytes && is_in_bucket(&part.name) => {
-                (2 * shared_piece_bytes).min(LARGE_PIECE_BYTES).max(shared_piece_bytes)
-            }
             _ => shared_piece_bytes,
         };
         let part = part.clone().read_with(&cx.submission.options);
