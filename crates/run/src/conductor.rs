@@ -248,7 +248,8 @@ impl Conductor {
 
     /// Returns how many nodes are up once they are enough, or `None` if it seems that they never will be.
     fn await_nodes(&self, cluster: &Blocking, mut call: RollCall) -> Result<Option<usize>> {
-        let mut said = 0;
+        let (mut said, ample) = (0, call.ample());
+        let has_ample = || self.post.listeners() >= ample;
         loop {
             let nodes = cluster.run(cluster.cluster())?.nodes;
             let up = nodes.iter().filter(|it| it.up && it.drain.is_none()).count();
@@ -259,7 +260,13 @@ impl Conductor {
             match call.count(self.now(), up) {
                 Call::Enough => return Ok(Some(up)),
                 Call::Hopeless => return Ok(None),
-                Call::Waiting => sleep(POLL),
+                Call::Waiting => {
+                    // Each count costs the state a request, and the sessions can be watched for nothing.
+                    let (until, had_ample) = (self.now() + POLL, has_ample());
+                    while self.now() < until && (had_ample || !has_ample()) {
+                        sleep(POLL / 10);
+                    }
+                }
             }
         }
     }

@@ -7,6 +7,8 @@ use rotamax_wire::JobState;
 
 /// While nodes come at least this often, the job waits for the rest, which will share its ingest.
 const ARRIVAL_GAP: Duration = Duration::from_secs(2);
+/// A run of this many nodes does not wait for its last eighth. They come while the others read, and take their share.
+const LARGE_RUN: usize = 64;
 /// A job that does not fit is refused once no missing node has come for this long.
 const LONGEST_WAIT_TO_FIT: Duration = Duration::from_secs(15 * 60);
 /// A job that must read its files again is judged by an error that has lasted this long, and so through several attempts.
@@ -16,8 +18,8 @@ const PARENT_CHECKS: Duration = Duration::from_secs(2);
 
 /// The wait for the nodes before a job is submitted.
 pub struct RollCall {
-    nodes: usize,
     least: usize,
+    ample: usize,
     was_refused: bool,
     most: usize,
     grew_at: Duration,
@@ -38,7 +40,9 @@ impl RollCall {
     /// Only the first job waits for most of the `nodes`. After a refusal, more than `too_few` are needed.
     pub fn new(now: Duration, nodes: usize, has_begun: bool, too_few: Option<usize>) -> Self {
         let least = 1 + too_few.unwrap_or(0).max(if has_begun { 1 } else { nodes / 2 });
-        Self { nodes, least, was_refused: too_few.is_some(), most: 0, grew_at: now }
+        let is_hasty = nodes >= LARGE_RUN && too_few.is_none();
+        let ample = if is_hasty { nodes - nodes / 8 } else { nodes };
+        Self { least, ample, was_refused: too_few.is_some(), most: 0, grew_at: now }
     }
 
     /// Returns how many nodes the job needs.
@@ -46,12 +50,17 @@ impl RollCall {
         self.least
     }
 
+    /// Returns with how many nodes the job waits for no more.
+    pub fn ample(&self) -> usize {
+        self.ample
+    }
+
     /// Takes in the number of nodes that are up.
     pub fn count(&mut self, now: Duration, up: usize) -> Call {
         if up > self.most {
             (self.most, self.grew_at) = (up, now);
         }
-        if up >= self.nodes || (up >= self.least && now >= self.grew_at + ARRIVAL_GAP) {
+        if up >= self.ample || (up >= self.least && now >= self.grew_at + ARRIVAL_GAP) {
             Call::Enough
         } else if self.was_refused && now >= self.grew_at + LONGEST_WAIT_TO_FIT {
             Call::Hopeless
@@ -190,6 +199,14 @@ mod tests {
         assert_eq!(settle(true, None, 2, 2), Call::Enough);
         assert_eq!(settle(true, Some(5), 5, 899), Call::Waiting);
         assert_eq!(settle(true, Some(5), 5, 900), Call::Hopeless);
+    }
+
+    #[test]
+    fn a_large_run_waits_for_its_last_machines_only_after_a_refusal() {
+        let call =
+            |too_few, up| RollCall::new(seconds(0), 256, false, too_few).count(seconds(0), up);
+        assert_eq!([call(None, 223), call(None, 224)], [Call::Waiting, Call::Enough]);
+        assert_eq!([call(Some(224), 255), call(Some(224), 256)], [Call::Waiting, Call::Enough]);
     }
 
     #[test]

@@ -16,7 +16,11 @@ const LONGEST_WAIT_FOR_A_VOLUME: Duration = Duration::from_secs(10 * 60);
 
 const LONGEST_SOLITUDE: Duration = Duration::from_secs(15 * 60);
 
-/// The machine with the nth turn begins a new state after √n - 1 times this long, unless the store is slow.
+/// So many turns come within a second, e times as many in each such step, however slow the store seems.
+/// Nobody need have drawn the very first.
+const EARLY_TURNS: f64 = 5.0;
+const EARLY_STEP: Duration = Duration::from_millis(300);
+/// A later turn n comes after √n times this long, unless the store is slow.
 const USUAL_TURN: Duration = Duration::from_millis(750);
 const LONGEST_TURN: Duration = Duration::from_secs(4);
 /// The checks of a new state are about this many requests, one after another.
@@ -25,31 +29,35 @@ const REQUESTS_IN_A_TURN: u32 = 12;
 const FIRST_LOOK: Duration = Duration::from_millis(400);
 const LEAST_LOOKS_APART: Duration = Duration::from_micros(1500);
 const MOST_LOOKS_APART: Duration = Duration::from_millis(50);
+/// Between those bounds, they spread over the time of this many looks.
+const LOOKS_IN_A_PAUSE: u32 = 4;
 
 /// The wait of a machine that has found a new state, before it checks and pins that itself.
 ///
 /// The checks take dozens of requests, and a crowd that made them together would bury the store. So each machine draws a
-/// turn. Only about 60 have theirs within five seconds, however many they are, and fewer if the store answers slowly.
+/// turn. Only about 70 have theirs within five seconds, however many they are, and fewer if the store answers slowly.
 pub struct TurnToBegin {
     nodes: u32,
-    /// How many turns it waits.
-    turns: f64,
+    /// It counts from 1.
+    number: f64,
 }
 
 impl TurnToBegin {
     /// Draws the turn of one of this many nodes.
     pub fn new(nodes: u32, random: u64) -> Self {
-        Self { nodes, turns: ((1 + random % u64::from(nodes.max(1))) as f64).sqrt() - 1.0 }
+        Self { nodes, number: (1 + random % u64::from(nodes.max(1))) as f64 }
     }
 
     /// Returns how long to pause before it looks for the job again, or `None` if its turn has come. `last_look` is the
     /// time that its last look took.
     pub fn pause(&self, waited: Duration, last_look: Duration, random: u64) -> Option<Duration> {
         let turn = (REQUESTS_IN_A_TURN * last_look).clamp(USUAL_TURN, LONGEST_TURN);
-        let left = turn.mul_f64(self.turns).checked_sub(waited).filter(|it| !it.is_zero())?;
+        let due_at = EARLY_STEP.mul_f64(self.number.min(EARLY_TURNS).ln())
+            + turn.mul_f64((self.number.sqrt() - EARLY_TURNS.sqrt()).max(0.0));
+        let left = due_at.checked_sub(waited).filter(|it| !it.is_zero())?;
         // The crowd's looks must leave a slow store time for the machine that is checking it.
-        let for_store = (REQUESTS_IN_A_TURN * last_look).min(MOST_LOOKS_APART * self.nodes);
-        let spread = waited.max(for_store).max(LEAST_LOOKS_APART * self.nodes);
+        let for_store = (LOOKS_IN_A_PAUSE * last_look).min(MOST_LOOKS_APART * self.nodes);
+        let spread = (waited / 2).max(for_store).max(LEAST_LOOKS_APART * self.nodes);
         Some(left.min(FIRST_LOOK + spread.mul_f64((random % 1000) as f64 / 1000.0)))
     }
 }
@@ -223,8 +231,13 @@ mod tests {
         assert_eq!(beginners_and_looks(Duration::from_millis(10)), (1, 1023));
         for milliseconds in [100, 300, 1000] {
             let (beginners, looks) = beginners_and_looks(Duration::from_millis(milliseconds));
-            assert!(beginners <= 20 && looks <= 5 * 1024, "{milliseconds}: {beginners}, {looks}");
+            assert!(beginners <= 35 && looks <= 6 * 1024, "{milliseconds}: {beginners}, {looks}");
         }
+    }
+
+    #[test]
+    fn a_slow_request_does_not_put_off_the_first_turns() {
+        assert_eq!(TurnToBegin::new(256, 4).pause(Duration::from_millis(700), seconds(1), 0), None);
     }
 
     #[test]

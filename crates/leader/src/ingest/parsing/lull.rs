@@ -9,9 +9,6 @@ use std::time::Duration;
 /// The store is idle once it has no more than one in so many of its readers left.
 const SHARE_OF_READERS: usize = 8;
 
-/// A piece may then take this many times as long as the quickest did for its size.
-const LATENESS: f64 = 1.5;
-
 /// Whether the store has fallen idle, and how quick it can be.
 #[derive(Default)]
 pub(super) struct Lull {
@@ -37,8 +34,7 @@ impl Lull {
     /// Whether a piece of `bytes` has had the store to itself for longer than a new reading needs, by this `slack`.
     pub fn has_outlasted(&self, [began, now]: [Duration; 2], bytes: u64, slack: Duration) -> bool {
         self.since.zip(self.least_seconds_per_byte).is_some_and(|(since, pace)| {
-            (now - since.max(began)).as_secs_f64()
-                > slack.as_secs_f64() + LATENESS * pace * bytes as f64
+            (now - since.max(began)).as_secs_f64() > slack.as_secs_f64() + pace * bytes as f64
         })
     }
 }
