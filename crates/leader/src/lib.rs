@@ -206,6 +206,12 @@ impl Leader {
         self.cluster.set_unix_time(unix_time);
     }
 
+    /// Says that reports which were sent after this time may still be waiting to be handled, so that no node is
+    /// suspected for that. With `None`, the leader is up to date.
+    pub fn set_heard_until(&mut self, time: Option<Duration>) {
+        self.cluster.members.set_heard_until(time);
+    }
+
     /// Tells a new leader how many cores its machine has. With few, it gives its own node less work.
     pub fn set_machine_cores(&mut self, cores: u32) {
         self.cluster.members.set_leader_cores(cores);

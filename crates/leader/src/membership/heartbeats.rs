@@ -38,6 +38,11 @@ impl Membership {
         was_suspected
     }
 
+    /// Says that heartbeats which were sent after this time may still be waiting for the leader. With `None`, none is.
+    pub fn set_heard_until(&mut self, time: Option<Duration>) {
+        self.heard_until = time;
+    }
+
     /// Suspects the nodes that have missed several heartbeats, and tells the other nodes to give up
     /// their transfers with them. It also tells them which nodes are back. Returns whether there is
     /// a new suspect.
@@ -52,7 +57,8 @@ impl Membership {
             return false;
         }
         self.next_heartbeat_check = now + self.timeouts.heartbeat() / 4;
-        let silent = self.up().filter(|member| member.is_silent(now, limit));
+        let heard_until = self.heard_until.unwrap_or(now);
+        let silent = self.up().filter(|member| member.is_silent(heard_until, limit));
         // If most nodes seem silent, it is more likely that the leader itself has been held up.
         if 2 * silent.clone().count() > self.up_count() {
             return false;

@@ -74,6 +74,8 @@ pub(crate) struct Membership {
     latest_notice: u64,
     /// The nodes that their peers have been told to avoid, and have not yet been told are back.
     announced_suspects: BTreeSet<NodeName>,
+    /// See [`Self::set_heard_until`].
+    heard_until: Option<Duration>,
     /// The nodes that are back, and whose peers are still to be told so.
     unannounced_returns: Vec<NodeName>,
     next_announcement_of_returns: Duration,
@@ -118,6 +120,7 @@ impl Membership {
             departures: Default::default(),
             latest_notice: 0,
             announced_suspects: BTreeSet::new(),
+            heard_until: None,
             unannounced_returns: Vec::new(),
             next_announcement_of_returns: now,
             next_heartbeat_check: now,

@@ -133,6 +133,18 @@ fn nobody_is_suspected_if_most_nodes_seem_silent() {
 }
 
 #[test]
+fn nobody_is_suspected_for_heartbeats_that_the_leader_has_yet_to_handle() {
+    let mut members = members(3);
+    beat(&mut members, 0, &[0, 1, 2]);
+    members.set_heard_until(Some(Duration::ZERO));
+    beat(&mut members, 4, &[0, 1]);
+    assert!(!members.iter().any(Member::is_suspected));
+    members.set_heard_until(Some(4 * members.timeouts.heartbeat()));
+    beat(&mut members, 5, &[0, 1]);
+    assert!(members[&node(2)].is_suspected());
+}
+
+#[test]
 fn a_link_must_fail_twice_and_then_each_of_its_ends_is_tried() {
     let mut members = members(2);
     assert_eq!([fail_link(&mut members, 0, 1), fail_link(&mut members, 0, 1)], [None, None]);

@@ -7,6 +7,7 @@
 
 mod dispatcher;
 mod election;
+mod hearing;
 mod lease;
 mod session;
 mod term;

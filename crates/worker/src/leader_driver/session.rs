@@ -27,7 +27,7 @@ use crate::{
 
 /// This many long reports may wait for the leader. Otherwise the nodes that join together could send
 /// it the lists of all their copies faster than it can sift them.
-const MAX_LONG_REPORTS: usize = 64;
+pub(super) const MAX_LONG_REPORTS: usize = 64;
 /// A report of more copies than this is long.
 const SHORT_REPORT_COPIES: usize = 8;
 /// Beyond this many sessions, nodes join a leader whose records are in a state only at moments that are

@@ -22,7 +22,8 @@ use super::{
     ETCD_RECONNECT_TIME, LeaderDriver, OTHER_CLUSTERS_DISK,
     dispatcher::{Dispatcher, Message},
     election::ElectionResult,
-    session::LeaderHandle,
+    hearing::Hearing,
+    session::{LeaderHandle, MAX_LONG_REPORTS},
 };
 use crate::{
     etcd::{Fence, transact_in_sequence},
@@ -127,6 +128,7 @@ impl LeaderDriver {
         let mut updates = FuturesUnordered::new();
         let mut messages = Vec::new();
         let (mut awake_at, mut events) = (self.runtime.now(), Vec::new());
+        let mut hearing = Hearing::new(awake_at);
         loop {
             let actions;
             (leader, actions) = self.step(leader, std::mem::take(&mut events)).await?;
@@ -192,6 +194,13 @@ impl LeaderDriver {
                     .doubt_until(now + ETCD_RECONNECT_TIME + self.time_for_others_to_arrive());
             }
             awake_at = now;
+            // A session that waits for a place for a long report reads no heartbeat either.
+            let long_reports = messages.iter().filter(|it| matches!(it, Message::Long(..))).count();
+            let has_backlog = !inbox.is_empty()
+                || messages.len() >= MAX_EVENTS
+                || long_reports >= MAX_LONG_REPORTS;
+            let heard_until = hearing.note_turn(now, has_backlog, self.timeouts.heartbeat());
+            leader.set_heard_until((leader.member_count() >= MANY_MEMBERS).then_some(heard_until));
             leader.set_unix_time(now, self.runtime.unix_time());
             messages.extend(dispatcher.take_unsent_tasks());
             for message in messages.drain(..) {
