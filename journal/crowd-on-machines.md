@@ -40,9 +40,19 @@ A profile gave 37% of the leader's time to `choose_copies`, which was quadratic 
 Both are mended. But some step will always be long, so from 100 members on the state machine runs on a thread of its own, and heartbeats go on meanwhile.
 The two changes were measured only together.
 
+## The leader took its own delays for silence
+
+A later calm run of 1,024 nodes suspected nodes 1,652 times. Nearly all came in seven bursts, of up to 461 nodes in one moment, on nearly every machine. That is just under the half
+above which the leader doubts itself. Two bursts ended gaps in the leader's log, and four came while its machine had no idle core. Each suspicion makes the peers give up their transfers, which fails steps.
+
+The leader judged silence by the present time, even while heartbeats were waiting in its queue or its sockets. From 100 members on, it now judges by the last moment at which
+it had handled everything (`worker/src/leader_driver/hearing.rs`). A leader that never catches up suspects nobody, and a dead node's session still times out.
+
+**The cause is inferred from the log.** Pausing the leader of 110 processes on one machine, six times for 1.5 s, gave no suspicion with either build.
+
 ## What is left
 
 - In the fourth run, the nodes took 107 s to meet, where they took 8 to 10 in the others. The last run's state was being deleted from the store just then. By reading, a node that finds no job after its
-  random wait checks the state itself, with about 25 requests, so one slow first check may make all do so. That was not shown.
+  random wait checks the state itself, with about 25 requests, so one slow first check may make all do so. [That has since been shown, and mended](long-requests.md#meeting-on-a-slow-store).
 - The calm run still suspected nodes 1,585 times, and its epochs took twice as long as with 256 nodes on the same cores.
 - The store's requests were not counted for a whole run on machines.

@@ -44,6 +44,9 @@ With three nodes and 493 MB, the store's processor time until counting began fel
 
 Only nodes join extents. They are many, and each has a spare step to hide a wait. `train` and the transfers of models are bound by their connections, and keep eight short requests under way.
 
+Larger pieces for all but the last third of the objects would save two more requests for each. With three nodes the store sent 965 and 970 MB in place of 979 and 972, and took 3.4 and 3.0
+processor seconds in place of 3.4 twice. That is too little, so "Cut all but the last objects into larger pieces" was reverted.
+
 ## The listing
 
 Pinning needs no formats, so it looks into only the first 16 objects, to see that they can be read.
@@ -60,8 +63,8 @@ Files whose names give no format, such as `.txt` and `.tsv`, are looked at as be
 ## The last pieces
 
 Late steps were not repeated while any step of the job waited for its file, which guards against hung file servers. But a piece that is late in a bucket is always waiting.
-Its usual time is no guide either, since that is mostly spent in the queue. So a piece is repeated once seven eighths of the readers have ended, and it has since taken 1.5 times as long as the quickest reading.
-With one request that is never answered, the file is asked for again after 5.7 s in place of 30.1.
+Its usual time is no guide either, since that is mostly spent in the queue. So a piece is repeated once seven eighths of the readers have ended, and it has since taken longer than the quickest reading did.
+With one request that is never answered, the file was asked for again after 5.7 s in place of 30.1.
 
 A reader could instead repeat its own slow request. That was not built: it cannot tell a stuck connection from a buried store, which a thousand repeats would bury deeper.
 
@@ -72,7 +75,33 @@ Each step now also reports how long it waited for the store, and that is left ou
 One run of 1,024 nodes took [107 s to meet](crowd-on-machines.md#what-is-left). A node that found no job waited for at most 2.1 s, and then checked the state itself, with about 25 requests.
 With 200 processes and a mock that serves 100 requests a second, all 200 did so. A node's turn now grows with the square root of a rank that it draws, and with the time that its last request took.
 
-| | Job pinned after, s | Reading began after, s | Requests |
+| The others' looks are spread over | Job pinned after, s | Reading began after, s | Requests |
 |---|---|---|---|
-| Before | 44.5 | 77.2 | 7,661 |
-| Turns | 8.6 | 44.0 | 3,563 |
+| (Before: no turns) | 44.5 | 77.2 | 7,661 |
+| The time that they have waited | 8.6 | 44.0 | 3,563 |
+| 12 times their last look | 3.4 | 22.4 | 2,224 |
+| The same, and the first eight turns come early | 5.5 | 34.6 | 3,474 |
+| 4 times their last look, and the first five come early | 8.0, 11.1 | 40.1, 52.3 | 4,095, 5,303 |
+
+**We chose the last, although the mock likes the third best.** On machines a first look is slow because it makes the connection, and the store is quicker than that suggests. With the third,
+1,024 nodes took 20 s to come in after the job was pinned. With 256, all machines idled for 1.5 s before the job was pinned, probably because nobody had drawn the first turn.
+With the mock's 100 requests a second, the nodes make 20 to 27 each. Without a limit, 128 nodes made about ten each.
+
+A run of 64 nodes or more now submits its job once seven eighths have come. The last eighth took 1.4 s of 256 nodes' meeting, and 9 s of 1,024 nodes'.
+
+## On 64 machines
+
+Each row is one run, in seconds, and the later two had other machines than the first. They have the long requests, the listing and the repeats, and the third row of turns.
+
+| Nodes | Meeting | Listing | Parsing | Its tail after 90% | Parsed at |
+|---|---|---|---|---|---|
+| 256, before | 5.0 | 4.6 | 43.5 | 5.7 | 53.1 |
+| 256 | 5.2 | 0.3 | 29.7 | 2.1 | 35.2 |
+| 1,024 | 31.2 | 0.4 | 34.4 | 2.9 | 66.0 |
+
+## What is left
+
+- **The store binds.** Parsing computes for 13% of the cores' time, so we left the parser alone. The nodes of one of the eight servers took 5.9 s for a piece, and the others 3.2 to 4.3.
+- In the run of 1,024 nodes, the job was pinned only after 11 s, while the machines idled. We did not find why.
+- The window of readers swings between 240 and 400. We do not know whether fewer would serve the store better.
+- Files that are read again, to choose their terms, are fetched again unless the nodes can keep them.
