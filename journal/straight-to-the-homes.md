@@ -17,7 +17,7 @@
 4. **Small fetched parts are joined into ones of 512 KiB.** Thousands of them would have left holes in the heap, which count against the memory cap. That is by reading, and was not seen.
 5. **The term table and the numbering are kept in spare memory between a node's steps.** Each was fetched, hashed and built about three times, because a node's two steps often ended together.
 6. **A suspicion closes only the connections to the suspect.** Before, a node closed all that were idle. The run on 1,024 nodes had over 900 suspicions while it assembled, which were announced in several waves.
-7. **The pause between waves grows** from 1 to 4 ms for each node, as a phase goes on. With a steady one, 30 s of parsing had 29,000 tasks that fetch. Its gain was not measured.
+7. **The pause between waves grows** from 1 to 4 ms for each node, as a phase goes on. With a steady one, 30 s of parsing had 29,000 tasks that fetch.
 
 ## What they gained
 
@@ -41,15 +41,19 @@ Each step now logs what it has fetched, gathered, saved and computed, under `tas
 Assembling keeps the cores busy for 94% of its time. A node spends 1.8 s on expanding coded rows, of which half is for the second copy, about 1 s on clearing fresh pages, and about 2 s on indexing its two shares.
 Expanding has no line with over a tenth of its time. Scattering keeps the cores busy for 71%, and its links carry 98 MB/s.
 
-| Not built | Why not |
+| Not built, or not kept | Why not |
 |---|---|
+| Nodes of few threads send the built block, and relay only rows that coding halves ("Send the built block where a relay would save little") | It saves 0.9 s of expanding, and costs a node 40 MB more on its link and in its page cache. On a busy machine the job took 67 and 58 processor seconds against 66 and 62, and it did not run on separate machines |
 | Idle nodes scatter a slow machine's pieces | A parsed piece has 14 MB and its run 9. The slow machine's link would take nearly as long as its cores do |
 | Short rows travel uncoded | With 6 million listings on four local nodes, in a busy machine's debug build, a job took 55 and 54 processor seconds against 66 and 62. But a node's runs grew from 77 to 131 MB, and its second copies from 77 to 117. On these links that costs about what it saves, by arithmetic |
 | Touch pages during parsing | Two steps that scatter reserve most of the node, which would give those pages back |
 | Make the grid's first hop within each machine | It would save about 2 s on 1,024 nodes, by arithmetic, and nothing on fewer |
 
+**`whole` gained nothing in this part.** With 200 million rows on 16 machines of 8 cores it took 44.7 s before and 43.8 after, in one run each. Such a cluster has no grid, and its sections are large.
+Its cores are busy for 88% of assembling, and for 58% of counting. `matching` was not run.
+
 **On 1,024 nodes of 448 MiB, this part takes 32 s.** They still use the grid, and fetch nothing ahead. Sixteen nodes share a machine, and each gets and builds its own numbering and term table.
-While they assemble, Linux and the tunnels take as much processor time as our code. Changes 5 and 6 came after that run.
+While they assemble, Linux and the tunnels take as much processor time as our code. Changes 5 to 7 came after all these runs, and **their gains were not measured.**
 
 ## The simulator's two bounds
 

@@ -390,7 +390,7 @@ impl Assembly {
         let count = sections.len();
         let copies = count * usize::from(cx.submission.replicas - 1);
         let is_relayed =
-            self.is_large && runs.is_compact(cx.cluster, &on.node) && first < self.example_blocks;
+            self.is_large && runs.is_compact(cx.cluster) && first < self.example_blocks;
         let further = if is_relayed && copies > 0 && room.promise(copies + count) {
             FurtherCopies::Relayed
         } else if self.prefers_mirrors || !room.promise(copies) {

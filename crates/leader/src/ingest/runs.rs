@@ -10,9 +10,6 @@ use rotamax_wire::{Assemble, Destination, NodeName, NumberedData, Object, Sectio
 use super::exchange::Exchange;
 use crate::cluster::Cluster;
 
-/// A relay is expanded a second time. Where the cores bind before the links do, it must save more for that.
-const SHARE_FACTOR_WITH_FEW_THREADS: f64 = 2.0 / 3.0;
-
 /// What the steps read.
 pub(super) struct Runs<'a> {
     pub exchange: &'a mut Exchange,
@@ -29,19 +26,15 @@ pub(super) struct Runs<'a> {
 }
 
 impl Runs<'_> {
-    /// Whether the sections are so much smaller than the example blocks that `node` should relay them. With long
-    /// vectors they are not.
-    pub fn is_compact(&self, cluster: &Cluster, node: &NodeName) -> bool {
-        let has_few_threads =
-            cluster.members[node].spec.threads < cluster.scale.least_mirroring_threads;
-        let factor = if has_few_threads { SHARE_FACTOR_WITH_FEW_THREADS } else { 1.0 };
+    /// Whether the sections are clearly smaller than the example blocks. With long vectors they are not.
+    pub fn is_compact(&self, cluster: &Cluster) -> bool {
         let shape = self.data.shape;
         let header_bytes = Shape { nonzeros: 0, vector_features: 0, ..shape }.data_bytes();
         let body_bytes =
             (shape.data_bytes_with(1) - header_bytes) / u64::from(shape.example_blocks);
         self.is_coded
             && (self.row_section_bytes as f64)
-                < factor * cluster.scale.most_relayed_share * (body_bytes * 9 / 8 + 1) as f64
+                < cluster.scale.most_relayed_share * (body_bytes * 9 / 8 + 1) as f64
     }
 
     /// The size to allow for any one section.
