@@ -130,6 +130,7 @@ has been replaced, as it was at commit 655cc66 or before.
 | [adopting-ingest.md](adopting-ingest.md) | Nodes keep receipts for their steps, so that a new leader need not begin an ingest again. |
 | [indexing-ahead.md](indexing-ahead.md) | Example blocks are indexed while others are assembled, and the classes are ordered on several nodes. |
 | [cutting-at-home.md](cutting-at-home.md) | The first cut keeps the bounds of ingest's homes if a few are absent, and a new leader uses the nodes that replace lost ones. |
+| [costs-on-one-machine.md](costs-on-one-machine.md) | `train`, a local cluster and scoring against releases 0.12.0 and 0.9.0. Only `promote` has lost. |
 | [lanes.md](lanes.md) | Every hop of the main job took a link. The nodes now lie in two lanes, and what else shortened its epochs. |
 
 | Models and users | What it decides or measures |
