@@ -192,6 +192,8 @@ pub struct HandOff {
     pub legs: Vec<(Leg, u64)>,
     /// How the caller goes about it.
     pub manner: Manner,
+    /// Whether the caller is on the same machine, so that the transfer says nothing about either's link.
+    pub is_local: bool,
 }
 
 /// How a batch is offered.

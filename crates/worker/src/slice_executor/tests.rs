@@ -184,8 +184,12 @@ fn what_a_released_task_has_made_can_be_neither_read_nor_added_to() {
         let refusals = async || {
             let mass = Pull::Mass { accumulator: OPEN, blocks: 0..1 };
             let pulled = other.peers.pull(&peer("a"), mass).await.err().map(|it| it.error);
-            let offer =
-                HandOff { plan: OPEN, legs: Vec::new(), manner: rotamax_wire::Manner::Asks };
+            let offer = HandOff {
+                plan: OPEN,
+                legs: Vec::new(),
+                manner: rotamax_wire::Manner::Asks,
+                is_local: false,
+            };
             let offered = other.peers.dialer().open(&peer("a"), offer).await.err();
             [pulled, offered].map(|error| error.map(|it| it.kind))
         };
@@ -194,6 +198,36 @@ fn what_a_released_task_has_made_can_be_neither_read_nor_added_to() {
         world.runtime.sleep(TIMEOUT).await;
         assert_eq!(refusals().await, [Some(ErrorKind::Fenced); 2]);
         assert_eq!(replica.node.shared.counters.totals().rejections, 2);
+    });
+}
+
+/// It would be so quick that the nodes which do use their links would be taken for stragglers.
+#[test]
+fn a_hand_off_within_a_machine_is_no_measure_of_its_link() {
+    World::run(async |world| {
+        let (replica, other) = (Replica::new(world, "a").await, world.node("b"));
+        let (_slice, mut task) = replica.open(OPEN).await;
+        task.run_lap(0).await;
+        let block = vec![0; 1 << 18];
+        for (number, is_local) in [(7, true), (8, false)] {
+            let at = LapPosition { class_block: 1, part: 0, tile: 1 };
+            let (counts, spent) = Default::default();
+            let leg = Leg {
+                number,
+                at,
+                end: 1,
+                counts,
+                saves: false,
+                room_bytes: 1,
+                tile_seconds: 1.0,
+                spent,
+            };
+            let (legs, manner) = (vec![(leg, block.len() as u64)], rotamax_wire::Manner::Sends);
+            let offer = HandOff { plan: OPEN, legs, manner, is_local };
+            other.peers.dialer().call_with_bytes(&peer("a"), offer, &[&block]).await.unwrap();
+            let received = replica.node.shared.counters.totals().receiving;
+            assert_eq!(received.amount == 0.0, is_local);
+        }
     });
 }
 

@@ -50,7 +50,8 @@ impl Rotation {
 
     /// A poll that fails is no fault, because the next offer will show whether anything is wrong.
     async fn poll(self: Arc<Self>, peer: Peer) {
-        let request = HandOff { plan: self.plan, legs: Vec::new(), manner: Manner::Sends };
+        let request =
+            HandOff { plan: self.plan, legs: Vec::new(), manner: Manner::Sends, is_local: false };
         let call = self.peers.dialer().call(&peer, request);
         let load = match self.peers.unless_suspected(&peer, call).await {
             Ok(HandOffReply::Accepted { load, .. }) => Some(load),
@@ -91,7 +92,9 @@ impl Rotation {
                     let (sent, to) = (during.end - during.start, &peer.name);
                     tracing::debug!(target: "stages", ?queued, ?offered, ?sent, %to, "handed on {batch}");
                     self.router.lock().unwrap().note_transfer(batch.bytes(), sent);
-                    self.counters.count_transfer(Direction::Out, batch.bytes(), during);
+                    if !choice.is_local {
+                        self.counters.count_transfer(Direction::Out, batch.bytes(), during);
+                    }
                     return batch.leave();
                 }
                 Ok(HandOffReply::Full { .. }) if sent_at.is_some() => {
@@ -131,12 +134,12 @@ impl Rotation {
     /// Makes one offer, and returns the last reply. It sets `sent_at` before it sends any class block.
     async fn offer(
         &self,
-        &Choice { ref peer, manner }: &Choice,
+        &Choice { ref peer, manner, is_local }: &Choice,
         batch: &Batch,
         sent_at: &mut Option<Duration>,
     ) -> Result<HandOffReply> {
         let legs = batch.laps.iter().map(|lap| (lap.leg.clone(), lap.bytes())).collect();
-        let request = HandOff { plan: self.plan, legs, manner };
+        let request = HandOff { plan: self.plan, legs, manner, is_local };
         let blocks = Vec::from_iter(batch.laps.iter().flat_map(|lap| &lap.block).map(|it| &it[..]));
         if manner == Manner::Sends {
             *sent_at = Some(self.runtime.now());
@@ -207,7 +210,7 @@ impl Rotation {
     async fn receive(
         self: &Arc<Self>,
         connection: &mut Responder<'_, HandOff>,
-        HandOff { legs, manner, .. }: HandOff,
+        HandOff { legs, manner, is_local, .. }: HandOff,
         room: Room,
     ) -> Result<()> {
         let _staging = self.outbox.begin(Doing::Staging);
@@ -222,7 +225,9 @@ impl Rotation {
         }
         self.note_arrival(&laps)?;
         let batch = Batch::new(laps, room, &self.epoch);
-        self.counters.count_transfer(Direction::In, batch.bytes(), began..self.runtime.now());
+        if !is_local {
+            self.counters.count_transfer(Direction::In, batch.bytes(), began..self.runtime.now());
+        }
         self.admit(batch);
         connection.reply(Ok(self.acceptance())).await
     }

@@ -70,6 +70,8 @@ pub(super) struct Demand {
 pub(super) struct Choice {
     pub peer: Peer,
     pub manner: Manner,
+    /// See [`Successor::is_local`].
+    pub is_local: bool,
 }
 
 /// A successor, and what this node has last heard from it.
@@ -271,7 +273,11 @@ impl Router {
             }
             _ => Manner::Asks,
         };
-        Some(Choice { peer: link.successor.peer.clone(), manner })
+        Some(Choice {
+            peer: link.successor.peer.clone(),
+            manner,
+            is_local: link.successor.is_local,
+        })
     }
 
     /// What it costs to take a batch through one successor, and then as far as any successor would take it.
