@@ -82,10 +82,15 @@ With 200 processes and a mock that serves 100 requests a second, all 200 did so.
 | 12 times their last look | 3.4 | 22.4 | 2,224 |
 | The same, and the first eight turns come early | 5.5 | 34.6 | 3,474 |
 | 4 times their last look, and the first five come early | 8.0, 11.1 | 40.1, 52.3 | 4,095, 5,303 |
+| The same, and they list the log in place of asking for the job | 9.4 | 33.8 | 3,339 |
 
 **We chose the last, although the mock likes the third best.** On machines a first look is slow because it makes the connection, and the store is quicker than that suggests. With the third,
 1,024 nodes took 20 s to come in after the job was pinned. With 256, all machines idled for 1.5 s before the job was pinned, probably because nobody had drawn the first turn.
-With the mock's 100 requests a second, the nodes make 20 to 27 each. Without a limit, 128 nodes made about ten each.
+With the mock's 100 requests a second, the nodes make 17 each until reading begins, and with 1,000 they make ten.
+
+**Asking again for the job was a mistake that the mock could not show.** With 1,024 nodes on MinIO, the job was pinned only after 11 s, while the machines idled. A write there needs a lock that
+every read of the same key takes too, even while the object is missing. Among 900 such reads in two seconds, the write took 1.75, 0.58, 1.82 and 0.27 s. Among as many listings it took 0.02 s twice.
+So the waiting nodes now list the log, which also keeps them from standing for election. We infer that this caused the 11 s, and helped to cause the 107.
 
 A run of 64 nodes or more now submits its job once seven eighths have come. The last eighth took 1.4 s of 256 nodes' meeting, and 9 s of 1,024 nodes'.
 
@@ -102,6 +107,5 @@ Each row is one run, in seconds, and the later two had other machines than the f
 ## What is left
 
 - **The store binds.** Parsing computes for 13% of the cores' time, so we left the parser alone. The nodes of one of the eight servers took 5.9 s for a piece, and the others 3.2 to 4.3.
-- In the run of 1,024 nodes, the job was pinned only after 11 s, while the machines idled. We did not find why.
 - The window of readers swings between 240 and 400. We do not know whether fewer would serve the store better.
 - Files that are read again, to choose their terms, are fetched again unless the nodes can keep them.

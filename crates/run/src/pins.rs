@@ -90,7 +90,8 @@ impl PinnedRun {
         let (asked_at, mut stored) = (Instant::now(), patiently(|| file.read())?);
         let was_new = stored.is_none();
         if was_new && file.local_path().is_none() {
-            stored = await_job(&file, nodes, asked_at.elapsed())?;
+            await_leader_or_turn(&state, nodes, asked_at.elapsed())?;
+            stored = patiently(|| file.read())?;
         }
         let stored = stored.map_or_else(|| pin_job(&state, &order, begin), Ok)?;
         let pinned: PinnedJob = parse(&state, JOB, &stored)?;
@@ -282,18 +283,20 @@ impl PinnedRun {
     }
 }
 
-/// Returns the job once another machine has pinned it, or `None` when it is this one's turn.
-fn await_job(file: &Location, nodes: u32, mut last_look: Duration) -> Result<Option<Vec<u8>>> {
+/// Waits until another machine has pinned the job and stood for election, or it is this one's turn.
+///
+/// It lists the log, and does not ask for the job. MinIO writes no object for as long as a crowd keeps asking for it.
+fn await_leader_or_turn(state: &State, nodes: u32, mut last_look: Duration) -> Result<()> {
     let (turn, began) = (TurnToBegin::new(nodes, random()), Instant::now());
     while let Some(pause) = turn.pause(began.elapsed(), last_look, random()) {
         sleep(pause);
         let asked_at = Instant::now();
-        if let Some(job) = patiently(|| file.read())? {
-            return Ok(Some(job));
+        if turn.has_come(began.elapsed(), last_look) || patiently(|| state.has_records())? {
+            break;
         }
         last_look = asked_at.elapsed();
     }
-    Ok(None)
+    Ok(())
 }
 
 /// Writes the job of a state that had none, and returns the one that it then has.

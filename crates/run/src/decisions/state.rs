@@ -48,7 +48,12 @@ impl TurnToBegin {
         Self { nodes, number: (1 + random % u64::from(nodes.max(1))) as f64 }
     }
 
-    /// Returns how long to pause before it looks for the job again, or `None` if its turn has come. `last_look` is the
+    /// Returns whether it should wait no longer.
+    pub fn has_come(&self, waited: Duration, last_look: Duration) -> bool {
+        self.pause(waited, last_look, 0).is_none()
+    }
+
+    /// Returns how long to pause before it looks at the state again, or `None` if its turn has come. `last_look` is the
     /// time that its last look took.
     pub fn pause(&self, waited: Duration, last_look: Duration, random: u64) -> Option<Duration> {
         let turn = (REQUESTS_IN_A_TURN * last_look).clamp(USUAL_TURN, LONGEST_TURN);
