@@ -18,9 +18,8 @@ use crate::{cluster::Cluster, membership::Member, tasks::TaskHandle};
 /// A node moves at most this many objects at once, and only as many as fit beside its slices.
 const MOST_MOVES_OF_A_NODE: u64 = 8;
 /// The store also has the records, whose requests would wait behind a flood of backups. So only this many are under way,
-/// or one for this many nodes if that is more, unless a node is leaving.
-const USUAL_BACKUPS_AT_ONCE: usize = 128;
-const NODES_FOR_A_BACKUP: usize = 4;
+/// unless a node is leaving. They still keep a store busy, as a loss before they end costs a rebuild.
+const MOST_BACKUPS_AT_ONCE: usize = 512;
 /// After this many failures to restore an object, it is computed again instead.
 const MOST_FAILURES: u32 = 8;
 /// A new leader takes nothing for lost for up to this many failure timeouts, while it has no listing.
@@ -302,7 +301,7 @@ impl Backups {
 fn most_backups(cluster: &Cluster) -> usize {
     match cluster.members.up().any(|it| it.leaving.is_some()) {
         true => usize::MAX,
-        false => USUAL_BACKUPS_AT_ONCE.max(cluster.members.len() / NODES_FOR_A_BACKUP),
+        false => MOST_BACKUPS_AT_ONCE,
     }
 }
 
