@@ -37,16 +37,46 @@ The catalogue's three files and the earlier epochs are 2.3 of the 3.5 GB, and `w
 - *A draft would have to outlast the job's failures.* It does not. Any failure drops it, nobody is blamed, and after two the model is written at the end.
 
 A draft may now be hours old. So while the last files are written, the leader lists the destination again, and begins anew if a file has gone or the pointer has moved.
+That [missed the shares that were still under way](bugs/run-reports-a-model-whose-draft-lost-a-file.md), so the commit lists the draft once more.
 A draft on a disk holds the lock that keeps other writers out, so only buckets are written to early.
 
 ## The backups
 
-Each commit started about 2,000 uploads at once. They were over after 2.5 s, but the state's own requests waited for that long. Now 128 are under way, or one for every four nodes.
-With 48, an epoch's backups took 8 of its 9 s, which leaves too long a time in which lost class blocks must be trained again.
+Each commit started about 2,000 uploads at once. They were over after 2.5 s, but the state's own requests waited for that long. Now 512 are under way.
+
+**A limit of 48 was a mistake.** An epoch's backups then took 8 of its 9 s, partly beside the files that were written ahead. When a third of the machines went three seconds
+after a commit, the lost class blocks were rebuilt in 17 s, where they had been restored in one. So an epoch's normalizers now also wait about 3 s for its backups.
+
 The last epoch waits for eight failure timeouts, by which time a calm run has ended. Notice to any node lifts both limits.
 
 The earlier epochs' normalizers still go to the store twice, as backups and as the model's files. To restore from a draft, a new leader would have to trust
 files that any failure removes, in a place that it may not share. The second copy is 3 MB for each node and epoch.
+
+## On 64 machines
+
+Each row is one run of the main job, and the cell is the seconds from the last commit to the last exit. Every run gave 0fb46b90ca4a.
+
+| Build | 256 nodes | 1,024 nodes | 64 nodes | 256, after a third were replaced |
+|---|---|---|---|---|
+| Before | 17.9 | 55, on other machines | | |
+| Many files, early normalizers, and the last backup put off | 12.9 | 13.4 | 6.9 | 8.4 |
+
+With 256 nodes, the first questions fell from 2.4 s to 0.4, which is the backups' gain. The weights and the last normalizers were written and read back after 1.7 s as a rule.
+
+**The rest was the catalogue, which no node had written early.** Its writers also opened the schedule, asked for about 110 MB, and all declined. At the end `words.json` took 3.9 s,
+`catalogue.bin` 4.9, and `features.safetensors` 10.9, on a machine that lost half of its time to others. Since then:
+
+- A writer opens only the catalogue's header, and may take memory from the node's caches. With 80,000 classes on five nodes of 448 MiB, all four helpers had declined, and now none does.
+- The largest files go to the nodes that have no slices, and then to those whose tiles were fastest. Slow nodes come last.
+- If one file is read back in stretches, every large one is.
+
+Those three, and the later limit on backups, were made after these runs and are not in the table.
+
+## What is left
+
+- The last 1.3 GB must go up and come down again, which is about 1.7 s of this store.
+- The leader opens the model before it deals the last files, and makes four requests to the state in turn. That is 0.4 s. The commit and the exits take 0.8.
+- A job of one epoch, or one whose draft is dropped late, waits 4 to 5 s for the one node that makes each of the catalogue's files.
 
 ## Requests that wait for each other
 
@@ -57,5 +87,5 @@ A tiny model, two nodes, and a second for each request to `--out`. The cells are
 | To an empty place | 19.4 | 44.5 | 7.4 |
 | In place of a model | 20.6 | 45.5 | 8.6 |
 
-The seven are: look at the destination, send the files, read them back, send the manifest and the checksums, read those back with the pointer, swap the pointer, and the witness's reading.
+The seven are: look at the destination, send the files, read them back, send the manifest and the checksums, read those back with the pointer and a listing, swap the pointer, and the witness's reading.
 The leader no longer writes the labels and the schedule, so the witness has only the manifest to read.

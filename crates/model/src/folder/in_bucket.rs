@@ -303,7 +303,12 @@ impl InBucket {
         // The pointer is read as late as can be. Beside delivered files, only two small ones are left to read back.
         let (read, seen) = match delivered.is_empty() {
             true => (transfers::side_by_side(&local, read_back), None),
-            false => both(|| transfers::side_by_side(&local, read_back), || Some(current())),
+            false => {
+                let look = || both(|| self.check_present(&generation, delivered), current);
+                let (read, (present, seen)) =
+                    both(|| transfers::side_by_side(&local, read_back), look);
+                (present.and(read), Some(seen))
+            }
         };
         if let Err(error) = read {
             self.remove(&new_names);
@@ -344,6 +349,17 @@ impl InBucket {
         };
         self.remove(&Vec::from_iter(old_names.into_iter().filter(is_replaced)));
         Ok(true)
+    }
+
+    /// Fails if one of a generation's `files`, which may have been read back long ago, has gone.
+    fn check_present(&self, generation: &str, files: &BTreeSet<String>) -> Result<()> {
+        let listed = BTreeSet::from_iter(names_under(&format!("{}{generation}/", self.0))?);
+        // A listing may lag behind.
+        let check = |file: &&String| {
+            let key = self.key(&format!("{generation}/{file}"))?;
+            key.object()?.map(drop).ok_or_else(|| not_as_sent().at(key.address()))
+        };
+        transfers::side_by_side(&Vec::from_iter(files.difference(&listed)), check).map(drop)
     }
 
     /// Fails unless the store gives back the bytes that were uploaded.
