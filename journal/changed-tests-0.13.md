@@ -82,3 +82,4 @@ These were changed after the reading too. Another tester read all but the clone'
 | `full-memory-and-disk-save-no-lost-block`, `full-node-never-saves-lost-blocks-again` | They also wait until the third node has loaded the rows, which their text takes for granted. |
 | `one-expired-token-fails-an-admitted-job`, `googles-expired-token-fails-an-admitted-job` | The nodes are restarted while the job is queued, so that it must fetch its file again and meet the fault. |
 | `state-in-a-bucket-takes-the-leader-past-its-memory` | Its bug is fixed, so it must pass, and has lost the mark `May not show`. Stricter. |
+| `leader-whose-out-hangs-never-gives-way`, `ended-run-leaves-its-rows-on-the-machine` | The machines are paused after the same epoch as before, while the fault is set up. Neither had failed, but the first had only 0.65 s before its job ended. |

@@ -11,6 +11,15 @@ of 40 to 180 on 32 cores, and every script that starts a process was read for se
 
 `full-node-never-saves-lost-blocks-again` and `googles-expired-token-fails-an-admitted-job` had the same set-ups, and got the same remedies.
 
+## What did not fail
+
+Forty scripts that time a fault by polling or sleeping ran four times more, and the other scripts that start processes at least twice. No other script failed,
+nor did one run each of `tests/known_issues`, `tests/upgrades` and the four `run` profiles of the promises. That cannot rule out a failure in a hundred runs.
+
+Some scripts must still catch a job under way, by polling every few milliseconds: `first-node-back-keeps-the-answers`, `restart-sends-answers-to-a-mount-point`,
+`restored-scoring-job-fails-beside-its-answers`, `chmod-and-a-new-leader-fail-a-scoring-job` and `run-that-replaced-its-parent-never-ends`. If scoring or publishing becomes
+much faster, they will end with no case. A request that a mock store holds back would be a surer way to stop such a job.
+
 ## Wrong guesses
 
 The first failure looked like a race between the verdict of loss and the rescue from memory, perhaps under a new leader. It was not. But reading that code

@@ -6,7 +6,7 @@ import os
 import signal
 
 from bed import bug, isolate, no_case, right, synth
-from run_bed import await_epoch, have_ended, start
+from run_bed import have_ended, paused_after_epoch, start
 
 isolate()
 
@@ -32,9 +32,7 @@ def begin(name):
         "--out",
         f"model-{name}",
     ]
-    machines = start(3, words)
-    await_epoch(machines, 3)
-    return words, machines
+    return words, start(3, words)
 
 
 def end(machines, status):
@@ -46,10 +44,12 @@ def end(machines, status):
 if end(begin("calm")[1], 0):
     no_case("the control has left files")
 _, machines = begin("deleted")
-os.rename("state-deleted", "trash")
+with paused_after_epoch(machines, 3):
+    os.rename("state-deleted", "trash")
 after_deletion = end(machines, 1)
 words, machines = begin("late")
-machines[2].signal(signal.SIGKILL)
+with paused_after_epoch(machines, 3):
+    machines[2].signal(signal.SIGKILL)
 end(machines[:2], 0)
 after_restart = end(start(1, words, disk=machines[2].disk), 0)
 if after_deletion or after_restart:

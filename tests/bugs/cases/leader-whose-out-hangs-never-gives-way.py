@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 
 from bed import SCRATCH, ask, bug, isolate, no_case, right, synth
-from run_bed import await_epoch, have_trained, leader, start
+from run_bed import await_epoch, have_trained, leader, paused_after_epoch, start
 
 isolate()
 
@@ -25,32 +25,32 @@ def is_written(name, on_the_leader, seconds):
         [rows, "--epochs", 30, "--nodes", 3, "--state", f"state-{name}", "--out", f"{name}/model"],
         prefix=["unshare", "--mount"],
     )
-    await_epoch(machines, 1)
-    first = leader(machines)
-    victim = first if on_the_leader else next(it for it in machines if it is not first)
-    device = os.open(
-        "/dev/fuse", os.O_RDWR
-    )  # A file system in user space whose server never answers.
-    mount = [
-        "nsenter",
-        "--mount",
-        "--target",
-        str(victim.process.pid),
-        "mount",
-        "-i",
-        "-c",
-        "-t",
-        "fuse",
-        "-o",
-        f"fd={device},rootmode=40000,user_id=0,group_id=0",
-        "server",
-        SCRATCH / name,
-    ]
-    subprocess.run(mount, pass_fds=[device], timeout=20).returncode == 0 or no_case(
-        "nothing could be mounted"
-    )
-    if Path(name, "model").exists():
-        no_case("the run ended before the fault")
+    with paused_after_epoch(machines, 1):
+        first = leader(machines)
+        victim = first if on_the_leader else next(it for it in machines if it is not first)
+        device = os.open(
+            "/dev/fuse", os.O_RDWR
+        )  # A file system in user space whose server never answers.
+        mount = [
+            "nsenter",
+            "--mount",
+            "--target",
+            str(victim.process.pid),
+            "mount",
+            "-i",
+            "-c",
+            "-t",
+            "fuse",
+            "-o",
+            f"fd={device},rootmode=40000,user_id=0,group_id=0",
+            "server",
+            SCRATCH / name,
+        ]
+        subprocess.run(mount, pass_fds=[device], timeout=20).returncode == 0 or no_case(
+            "nothing could be mounted"
+        )
+        if Path(name, "model").exists():
+            no_case("the run ended before the fault")
     await_epoch(machines, 30)
     written = have_trained([it for it in machines if it is not victim], expected, seconds)
     for it in machines:
