@@ -43,7 +43,7 @@ The two changes were measured only together.
 ## The leader took its own delays for silence
 
 A later calm run of 1,024 nodes suspected nodes 1,652 times. Nearly all came in seven bursts, of up to 461 nodes in one moment, on nearly every machine. That is just under the half
-above which the leader doubts itself. One burst ended a gap of 2.3 s in the leader's log, and four came while its machine had no idle core. Each suspicion makes the peers give up their transfers, which caused 37 of the 37 failed steps of ingest.
+above which the leader doubts itself. One burst ended a gap of 2.3 s in the leader's log, and four came while its machine had no idle core. Each suspicion makes the peers give up their transfers, which caused all 37 failed steps of ingest.
 
 The leader judged silence by the present time, even while heartbeats were waiting in its queue or its sockets. From 100 members on, it now judges by the last moment at which
 it had handled everything (`worker/src/leader_driver/hearing.rs`). A leader that never catches up suspects nobody, and a dead node's session still times out.
