@@ -33,4 +33,4 @@ the one whole epoch, which no job had known of. It now lets a review pass. The c
 In the simulator, with 60 epochs committed on four nodes and then all disks lost, 20 seeds each: after notice no epoch is repeated, and without
 notice fewer than 30, where an epoch takes a tenth of a second. In 2,500 seeds of random faults, 84,862 parts were written and 2,373 read, and every promise held.
 
-The cost on a large job, and the time to replace a third of the machines, have not been measured. Standing clusters keep no backups.
+[The speed of a run](speed-of-a-run.md#when-a-third-is-replaced) has the time to replace a third of the machines. Standing clusters keep no backups.

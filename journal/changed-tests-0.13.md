@@ -83,3 +83,14 @@ These were changed after the reading too. Another tester read all but the clone'
 | `one-expired-token-fails-an-admitted-job`, `googles-expired-token-fails-an-admitted-job` | The nodes are restarted while the job is queued, so that it must fetch its file again and meet the fault. |
 | `state-in-a-bucket-takes-the-leader-past-its-memory` | Its bug is fixed, so it must pass, and has lost the mark `May not show`. Stricter. |
 | `leader-whose-out-hangs-never-gives-way`, `ended-run-leaves-its-rows-on-the-machine` | The machines are paused after the same epoch as before, while the fault is set up. Neither had failed, but the first had only 0.65 s before its job ended. |
+
+## With the work on speed
+
+A tester of `run` read these, and the set-ups above but for the last row. It found none looser, though the two cases of expired tokens now cover only a job that has been through a restart.
+
+| Test | Change |
+|---|---|
+| `revocation-is-not-noted-and-nobody-is-told`, `cloned-member-runs-beside-its-original` | Their bugs are fixed, so they must pass. The first waits 180 s for its set-up, and not 60. |
+| `test_gate_proof.py` | It has lost its expected failure, and has its assertion on segments back. |
+| `the_store_keeps_only_the_last_weights_and_nothing_of_a_deleted_job` | Its exact count has two more objects: the data's statistics and the order of the classes. |
+| The planner's test of the plain cut | It no longer expects that cut when no home is absent. [That is the design](lanes.md), and another test expects the opposite. |

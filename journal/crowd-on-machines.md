@@ -55,4 +55,4 @@ it had handled everything (`worker/src/leader_driver/hearing.rs`). A leader that
 - In the fourth run, the nodes took 107 s to meet, where they took 8 to 10 in the others. The last run's state was being deleted from the store just then. By reading, a node that finds no job after its
   random wait checks the state itself, with about 25 requests, so one slow first check may make all do so. [That has since been shown, and mended](long-requests.md#meeting-on-a-slow-store).
 - The calm run still suspected nodes 1,585 times, and its epochs took twice as long as with 256 nodes on the same cores.
-- The store's requests were not counted for a whole run on machines.
+- [The speed of a run](speed-of-a-run.md) has later runs, and counts the store's requests.
