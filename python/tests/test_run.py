@@ -188,6 +188,8 @@ def test_a_paused_leader_and_a_notice(fleet: Fleet, catalogue: Catalogue, long_j
     leaving = fleet.leader()
     leaving.process.terminate()
     fleet.assert_trains(long_job, [it for it in fleet.machines if it is not leaving])
+    deposed = paused.log.partition("no longer leads")[2].partition("leading in term")[0]
+    assert deposed.count("the job is") <= 1, paused.log
     # It succeeds only if the job ended before its drain did.
     status, printed = leaving.end()
     assert (status, printed.get("fingerprint")) in [(143, None), (0, long_job)]

@@ -331,6 +331,10 @@ impl Conductor {
         let (mut said, mut committed) = (String::new(), shown);
         loop {
             let view = cluster.run(cluster.job(job))?;
+            // The next leader answers too, and a quick call is not interrupted.
+            if !self.post.0.is_leading() {
+                return Err(Error::unavailable("another node will carry the run on").into());
+            }
             let news = headline(&view);
             if news != said && view.committed_epoch >= shown {
                 tracing::info!("the job is {news}");
