@@ -94,3 +94,5 @@ A tester of `run` read these, and the set-ups above but for the last row. It fou
 | `test_gate_proof.py` | It has lost its expected failure, and has its assertion on segments back. |
 | `the_store_keeps_only_the_last_weights_and_nothing_of_a_deleted_job` | Its exact count has two more objects: the data's statistics and the order of the classes. |
 | The planner's test of the plain cut | It no longer expects that cut when no home is absent. [That is the design](lanes.md), and another test expects the opposite. |
+
+`test_run.py` expects the symptom of [an open bug](bugs/run-never-ends-without-an-early-epochs-normalizers.md) that shows only in some runs. Nobody else has read that change.

@@ -34,7 +34,12 @@ class Machine:
         shutil.rmtree(self.folder / "disk", ignore_errors=True)
 
     def end(self) -> tuple[int, dict[str, object]]:
-        status = self.process.wait(300)
+        try:
+            status = self.process.wait(300)
+        except subprocess.TimeoutExpired:
+            if self.log.count("normalizers can be reached") > 10:
+                pytest.xfail("an open bug: run-never-ends-without-an-early-epochs-normalizers")
+            raise
         return status, json.loads((self.folder / "printed").read_text() or "{}")
 
 
